@@ -51,8 +51,8 @@ class Cluster:
         self.run_command(f"dev fault --cluster {self.cluster_file} --node {name} {fault}")
 
     def list_processes(self, role: str) -> list[Json]:
-        """Returns the cluster file's entries for `role`."""
-        return [process for process in self.processes if process["role"] == role]
+        """Returns the cluster file's entries for `role`, which may also be `store-witness`."""
+        return [process for process in self.processes if get_role(process) == role]
 
     def list_link_ports(self, role: str) -> list[int]:
         """Returns the port on which each process of `role` accepts links."""
@@ -90,6 +90,11 @@ class Cluster:
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(0.02)
+
+
+def get_role(process: Json) -> str:
+    """Returns the role of `process`, and tells the store's witnesses from the signers'."""
+    return "store-witness" if process["name"].startswith("store-witness-") else str(process["role"])
 
 
 def fetch_page(process: Json, path: str) -> str:

@@ -119,7 +119,7 @@ def find_process(cluster: Cluster, target: str) -> Json:
 def run_failover() -> None:
     """One process of each role is killed or paused, at `--rate`."""
     with start_cluster(LARGE, REPLICATED) as cluster:
-        targets = ("signer", "group", "witness", "follower", "leader")
+        targets = ("signer", "group", "witness", "store-witness", "follower", "leader")
         for target, action in itertools.product(targets, ("kill", "pause")):
             disturb = partial(interrupt_process, cluster, find_process(cluster, target), action)
             label = f"{action} {target}"

@@ -18,7 +18,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from cluster import NESTSIG, ROOT, Json, fetch_page, start_cluster
+from cluster import NESTSIG, ROOT, Cluster, Json, fetch_page, start_cluster
 from measurement import PEAK_RATE, format_latency
 
 STORE_BENCHMARK = Path(NESTSIG).parent / "examples/store_benchmark"
@@ -52,6 +52,16 @@ def measure_sizes_mib(coordinator: Json) -> tuple[int, int]:
     return int(resident_kib) >> 10, int(float(size)) >> 20
 
 
+def move_checkpoint_files(cluster: Cluster, directory: Path) -> None:
+    """Gives the store `directory` the same witnesses in every run, whose states it holds."""
+    for witness in cluster.list_processes("store-witness"):
+        cluster.stop_process(witness, signal.SIGTERM)
+        config = Path(witness["data_dir"], "config.toml")
+        setting = f'checkpoint_file = "{directory}/{witness["name"]}.checkpoints"'
+        config.write_text(f"{setting}\n{config.read_text()}")
+        cluster.start_process(witness)
+
+
 def measure_store(directory: Path, settings: str, options: str, rate: int, duration_s: int) -> str:
     """Loads a cluster whose store is `directory`, and returns its figures."""
     with start_cluster((ROOT / "topologies/custody.toml").read_text()) as cluster:
@@ -60,12 +70,9 @@ def measure_store(directory: Path, settings: str, options: str, rate: int, durat
         config = Path(coordinator["data_dir"], "config.toml")
         settings = f'directory = "{directory}"\ncache_mib = {CACHE_MIB}\n{settings}'
         config.write_text(config.read_text().replace('directory = "store"', settings))
-        store_command = [NESTSIG, "store"]
         if not directory.exists():
-            subprocess.check_output([*store_command, "init", f"--config={config}"])
-        subprocess.check_output(
-            [*store_command, "recover", "--accept-data-loss", f"--config={config}"]
-        )
+            subprocess.check_output([NESTSIG, "store", "init", f"--config={config}"])
+        move_checkpoint_files(cluster, directory)
         cluster.start_process(coordinator)
         options += " --tree custody --peer-signers 0"
         cluster.run_bench(rate, 2, options)

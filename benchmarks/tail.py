@@ -62,7 +62,7 @@ def pause_signers_during_load(cluster: Cluster) -> Iterator[None]:
 
 
 def format_delay_option() -> str:
-    """Returns the option of `nestsig bench` that delays every link but the witnesses'."""
+    """Returns the option of `nestsig bench` that delays every link but a signer's witness links."""
     return f"--link-delay-ms {SETTINGS.link_delay_ms}"
 
 

@@ -14,7 +14,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The options of the link delay.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct LinkDelayOptions {
-    /// Add this round trip to every link of a local cluster: client, replicated store and tree.
+    /// Add this round trip to every link of a local cluster: client, store, store witnesses and tree.
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=1000))]
     link_delay_ms: Option<u16>,
     /// Also delay the links between signers and witnesses.
@@ -42,7 +42,11 @@ impl<'a> LinkDelay<'a> {
             "--link-delay-ms: the cluster file lists no `processes`"
         );
         let processes = (cluster.processes.iter())
-            .filter(|process| process.role != Role::Witness || options.delay_witness_links)
+            .filter(|process| {
+                process.role != Role::Witness
+                    || process.is_store_witness()
+                    || options.delay_witness_links
+            })
             .map(|process| (process.metrics_url.trim_end_matches("/metrics"), &*process.name));
         let delay = Self { runtime, processes: processes.collect() };
         delay.set_round_trip(round_trip_ms)?;

@@ -68,8 +68,9 @@ pub(crate) fn review_coordinator(config: &CoordinatorConfig) -> Vec<String> {
     list_unmet_items([
         (!is_replicated, "store: expected at least 3 replicated members, or PostgreSQL"),
         (
-            witnesses.iter().any(|witness| witness.address.is_loopback()),
-            "store.witnesses: one is on this host, where one restore rolls it back with the store",
+            config.node.test_cluster
+                || witnesses.iter().any(|witness| witness.address.is_loopback()),
+            "store.witnesses: a loopback address or node.test_cluster allows one on the store's host",
         ),
         (config.audit_log.is_none(), "there is no audit_log"),
         (

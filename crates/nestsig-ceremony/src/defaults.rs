@@ -91,7 +91,6 @@ pub fn build_coordinator_config(
         http_listen,
         audit_secret_key: file_names::AUDIT_KEY.into(),
         tree_history_file: None,
-        audit_spool_file: None,
         hedging: Default::default(),
         node,
         tls: build_tls_files(),

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use nestsig_config::files::{self, FileLock};
-use nestsig_config::{CoordinatorConfig, StoreWitnessPeer};
+use nestsig_config::{ConfigFields, CoordinatorConfig, StoreWitnessPeer};
 use toml_edit::{DocumentMut, Item, RawString, TableLike, value};
 
 use crate::edit::{edit_toml, encode_item};
@@ -14,6 +14,8 @@ pub struct ConfigUpgrade {
     path: PathBuf,
     text: String,
     config: CoordinatorConfig,
+    /// The audit spool that was named after `bookmark_file`.
+    spool_path: Option<PathBuf>,
     _lock: FileLock,
 }
 
@@ -26,12 +28,13 @@ impl ConfigUpgrade {
     ) -> Result<Self> {
         let lock = files::lock_files([path])?;
         // Unlike the editor's, this parser's errors quote no line of what may be a secret key.
-        files::read_toml::<serde::de::IgnoredAny>(path)?;
+        let bookmark_path = ConfigFields::read(path)?.get_path("bookmark_file");
+        let spool_path = bookmark_path.map(|path| path.with_added_extension("audit"));
         let text =
             edit_toml(path, |document| convert_document(document, witnesses, is_test_cluster))
                 .with_context(|| path.display().to_string())?;
         let config = CoordinatorConfig::parse(&text, path)?;
-        Ok(Self { path: path.into(), text, config, _lock: lock })
+        Ok(Self { path: path.into(), text, config, spool_path, _lock: lock })
     }
 
     /// Returns the converted configuration.
@@ -39,10 +42,24 @@ impl ConfigUpgrade {
         &self.config
     }
 
-    /// Replaces the file atomically.
+    /// Replaces the file atomically, once the coordinator will find the lines of its audit spool.
     pub fn write_file(self) -> Result<()> {
+        if let Some(source) = self.spool_path.filter(|path| path.exists()) {
+            copy_spool(&source, &CoordinatorConfig::get_audit_spool_path(&self.path))
+                .with_context(|| format!("cannot copy the audit spool {}", source.display()))?;
+        }
         Ok(files::replace_public_file(&self.path, self.text)?)
     }
+}
+
+fn copy_spool(source: &Path, destination: &Path) -> Result<()> {
+    let content = std::fs::read(source)?;
+    // Its reserved space is zeros.
+    let has_lines = content.iter().any(|byte| *byte != 0);
+    if has_lines && !std::fs::read(destination).is_ok_and(|existing| existing == content) {
+        files::create_secret_file(destination, content)?;
+    }
+    Ok(())
 }
 
 fn convert_document(
@@ -52,12 +69,11 @@ fn convert_document(
 ) -> Result<()> {
     let mut comments = String::new();
     if let Some(item) = remove_setting(document.as_table_mut(), "bookmark_file", &mut comments) {
-        // Two files that are still needed were named after it.
+        // The history of trees was named after it.
         let path = Path::new(item.as_str().context("bookmark_file: expected a path")?);
         let name = path.file_name().context("bookmark_file: expected a file name")?.display();
         let history_path = path.with_file_name(format!("trees.{name}"));
         document["tree_history_file"] = encode_item(&history_path)?;
-        document["audit_spool_file"] = encode_item(&path.with_added_extension("audit"))?;
         if let Some(mut key) = document.key_mut("tree_history_file") {
             key.leaf_decor_mut().set_prefix(std::mem::take(&mut comments));
         }
@@ -123,6 +139,9 @@ mod tests {
     fn upgrade_keeps_comments_and_file_names_and_is_idempotent() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("config.toml");
+        let volume = directory.path().join("volume");
+        std::fs::create_dir(&volume).unwrap();
+        std::fs::write(volume.join("mark.audit"), "{}\n\0").unwrap();
         let bookmark = "# above\nbookmark_file = 'volume/mark' # beside\n";
         for store in [
             "[store]\nkind = 'postgres'\n# first\nfailover_is_fenced = true # second\nurl_file = 'url'\n[trees]",
@@ -141,9 +160,9 @@ mod tests {
             }
             let config = CoordinatorConfig::load(&path).unwrap();
             assert_eq!(config.store.get_witnesses(), list_witnesses(4));
-            let volume = directory.path().join("volume");
             assert_eq!(config.get_tree_history_path(&path), volume.join("trees.mark"));
-            assert_eq!(config.get_audit_spool_path(&path), volume.join("mark.audit"));
+            let spool = std::fs::read(CoordinatorConfig::get_audit_spool_path(&path)).unwrap();
+            assert_eq!(spool, b"{}\n\0");
         }
     }
 

@@ -87,6 +87,13 @@ pub struct Process {
     pub command: Vec<String>,
 }
 
+impl Process {
+    /// Returns whether `dev up` or `dev layout` created it as a witness of the record store.
+    pub fn is_store_witness(&self) -> bool {
+        self.role == Role::Witness && self.name.starts_with("store-witness-")
+    }
+}
+
 /// The role of a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

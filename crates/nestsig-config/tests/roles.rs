@@ -184,6 +184,5 @@ fn configuration_without_store_witnesses_names_the_upgrade_step() {
 fn state_file_settings_cannot_name_a_key() {
     let create_case = |default_name| (default_name, "tls.key", "expected a file name that matches");
     assert_errors("Witness", WitnessConfig::load, &[create_case("config.checkpoints")]);
-    let cases = ["trees.store.bookmark", "store.bookmark.audit"].map(create_case);
-    assert_errors("Coordinator", CoordinatorConfig::load, &cases);
+    assert_errors("Coordinator", CoordinatorConfig::load, &[create_case("trees.store.bookmark")]);
 }

@@ -49,7 +49,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     let mut coordinator =
         create_machine(&initial).with_context(|| config_path.display().to_string())?;
     let audit_log = initial.audit_log.as_ref().map(AuditLog::open).transpose()?;
-    let spool_path = initial.get_audit_spool_path(&config_path);
+    let spool_path = CoordinatorConfig::get_audit_spool_path(&config_path);
     ensure!(
         initial.audit_log.as_ref().is_none_or(|log| log.file != spool_path),
         "audit_log.file: expected another path than that of the spool, got {}",
@@ -125,8 +125,6 @@ pub fn check_coordinator(config: &CoordinatorConfig, config_path: &Path) -> Resu
     create_machine(config)?;
     files::check_file_path(&config.get_tree_history_path(config_path))
         .context("tree_history_file")?;
-    files::check_file_path(&config.get_audit_spool_path(config_path))
-        .context("audit_spool_file")?;
     let StoreConfig::Postgres { url_file, .. } = &config.store else { return Ok(Vec::new()) };
     let postgres_config = crate::store_settings::build_postgres_config(&config.store)?;
     postgres_config.check_settings().with_context(|| url_file.display().to_string())
@@ -231,14 +229,7 @@ impl NodeHost for CoordinatorHost {
         warn_about_fixed_fields!(
             self.initial,
             config,
-            [
-                audit_log,
-                audit_secret_key,
-                audit_spool_file,
-                grpc_listen,
-                http_listen,
-                tree_history_file
-            ]
+            [audit_log, audit_secret_key, grpc_listen, http_listen, tree_history_file]
         );
         if self.initial.store.copy_fixed_settings() != config.store.copy_fixed_settings() {
             tracing::warn!(field = "store", "this change takes effect only on a restart");

@@ -21,7 +21,8 @@ const LOG_TAIL_LINE_COUNT: usize = 8;
 /// first prints the end of each log.
 ///
 /// A process is addressed by node name and replica index. The coordinators are the replicas of
-/// `coordinator`, and the witnesses are `witness-1`, `witness-2` and so on.
+/// `coordinator`, the signers' witnesses are `witness-1`, `witness-2` and so on, and the store's are
+/// `store-witness-1` to `store-witness-4`.
 pub struct Cluster {
     dev_up: DevUp,
     binary: PathBuf,

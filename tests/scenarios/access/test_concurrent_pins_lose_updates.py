@@ -64,6 +64,9 @@ def test_concurrent_pins_lose_updates():
             "127.0.0.1:7103",
             "--http-listen",
             "127.0.0.1:7104",
+            "--witness",
+            "witness/descriptor.toml",
+            "--test-cluster",
         )
         run_setup_command(
             "init",

@@ -1,4 +1,4 @@
-"""Fault: the volume with a coordinator's bookmark file and audit log is full, and a client looks up
+"""Fault: the volume with a coordinator's audit log is full, and a client looks up
 many sessions.
 
 Expected (docs/operations.md, Audit logs): lookups succeed while the log fails, so that channels can
@@ -6,7 +6,6 @@ close. With `--control`, the client looks up few sessions.
 """
 
 import asyncio
-import re
 import shutil
 import subprocess
 import tempfile
@@ -36,12 +35,8 @@ def test_distinct_lookups_fill_audit_spool():
         require(all("signature" in answer for answer in answers), f"{count_answers(answers)}")
         stop_process(coordinator)
         config_path = get_config_path(coordinator)
-        shutil.move(config_path.with_name("store.bookmark"), volume)
-        text = re.sub(r"(?m)^bookmark_file = .*\n", "", config_path.read_text())
-        config_path.write_text(
-            f'bookmark_file = "{volume}/store.bookmark"\n{text}\n'
-            f'[audit_log]\nfile = "{volume}/audit.jsonl"\n'
-        )
+        text = config_path.read_text()
+        config_path.write_text(f'{text}\n[audit_log]\nfile = "{volume}/audit.jsonl"\n')
         restart_with_log(cluster, coordinator)
 
         def look_up_session(path):

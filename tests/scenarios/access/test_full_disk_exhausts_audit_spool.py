@@ -1,4 +1,4 @@
-"""Fault: the volume with a coordinator's store, bookmark file and audit log is full, and a client
+"""Fault: the volume with a coordinator's store and audit log is full, and a client
 looks up one session 30,000 times. The coordinator then restarts.
 
 Expected (docs/operations.md, Audit logs): lookups work, also after a restart.
@@ -6,8 +6,6 @@ With `--control`, there are 1,000 lookups.
 """
 
 import asyncio
-import re
-import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -31,12 +29,8 @@ def test_full_disk_exhausts_audit_spool():
         require("signature" in cluster.sign("commitment", "t", b"m"), "no signature")
         stop_process(coordinator)
         config_path = get_config_path(coordinator)
-        shutil.move(config_path.with_name("store.bookmark"), volume)
-        text = re.sub(r"(?m)^bookmark_file = .*\n", "", config_path.read_text())
-        config_path.write_text(
-            f'bookmark_file = "{volume}/store.bookmark"\n{text}\n'
-            f'[audit_log]\nfile = "{volume}/audit.jsonl"\n'
-        )
+        text = config_path.read_text()
+        config_path.write_text(f'{text}\n[audit_log]\nfile = "{volume}/audit.jsonl"\n')
         restart_with_log(cluster, coordinator)
         cluster.wait_until_signing("t")
         subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler"], capture_output=True)

@@ -12,14 +12,14 @@ from pathlib import Path
 import pytest
 
 from support.assertions import IS_CONTROL, check_promise, require
-from support.commands import run_command
+from support.commands import find_release, run_command
 from support.config import append_text
 
 
-@pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
+@pytest.mark.skipif(not find_release("8f30687"), reason="needs an earlier release")
 def test_old_signer_backup_is_rejected():
     os.chdir(os.environ["TMPDIR"])
-    old_binary = Path(os.environ["NESTSIG_RELEASED_DIR"]) / "nestsig-8f30687"
+    old_binary = find_release("8f30687")
 
     def run_old_command(command):
         result = subprocess.run([old_binary, *command.split()], capture_output=True, text=True)

@@ -11,6 +11,7 @@ section "A lost store" runs instead, which keeps the audit key.
 import re
 import time
 
+from support.api import create_uuid7
 from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.config import replace_text
@@ -39,16 +40,16 @@ def test_rebuilt_coordinator_cannot_release_nonces():
         run_checked("operator", 'kill -HUP "$(cat coordinator.pid)"; sleep 1')
         require(wait_until(lambda: deployment.sign_message()[0] == 0, 20), "the tree does not sign")
 
-    def call_for_each_channel(command, prefix):
+    def call_for_each_channel(command, prefix, suffix=""):
         """Return the output of `nestsig nonce COMMAND` for each channel's nonce ID."""
         script = (
             f"for i in $(seq {CHANNEL_COUNT}); do nestsig nonce {command} --cluster "
-            f"client/cluster.json --json {prefix}-$i & sleep 0.02; done; wait"
+            f"client/cluster.json --json {prefix}-$i{suffix} & sleep 0.02; done; wait"
         )
         return deployment.run_script("operator", f"({script}) 2>&1 | cat")[1]
 
-    def count_new_reservations(prefix):
-        output = call_for_each_channel("reserve --tree custody --channel $i", prefix)
+    def count_new_reservations(prefix, suffix=""):
+        output = call_for_each_channel("reserve --tree custody --channel $i", prefix, suffix)
         return output.count('"public_nonce"'), set(re.findall(r'"reason": ?"(\w+)"', output))
 
     with Deployment() as deployment:
@@ -82,7 +83,8 @@ def test_rebuilt_coordinator_cannot_release_nonces():
         authorize_channel_calls()
         call_for_each_channel("release", "old")
         time.sleep(3)
-        reserved_count, reasons = count_new_reservations("new")
+        # The recovery has closed every ID that does not end in a later UUIDv7.
+        reserved_count, reasons = count_new_reservations("new", f"-{create_uuid7()}")
     check_promise(
         reserved_count == CHANNEL_COUNT,
         f"after releasing every old ID, only {reserved_count} of {CHANNEL_COUNT} channels "

@@ -2,9 +2,9 @@
 ordinary rotation or in an earlier incident. Every owner runs the runbook's blocks.
 
 Expected (docs/runbook.md, A compromised coordinator): if all blocks exit with 0, the children
-refuse the compromised TLS key, and the coordinator has new TLS and audit keys. After an earlier
-incident, a block fails until its files are moved as the runbook says. With `--control`, the
-compromised key is that of the ceremony.
+and store witnesses refuse the compromised TLS key, and the coordinator has new TLS and audit keys.
+After an earlier incident, a block fails until its files are moved as the runbook says. With
+`--control`, the compromised key is that of the ceremony.
 """
 
 import shutil
@@ -36,8 +36,6 @@ SECOND_INCIDENT_SCRIPTS = [
     ("pki", "mv ../public/compromised.crt ../public/coordinator-incident-1.crt"),
     ("operator", "mv compromised-coordinator incident-1"),
 ]
-# `store recover` on a copy only reads the children's bookmarks, over links with the copy's key.
-CONNECT_SCRIPT = "nestsig store recover --config old-copy/config.toml --accept-data-loss"
 
 
 def run_checked_script(deployment, owner, script):
@@ -71,9 +69,6 @@ def test_runbook_keeps_current_coordinator_key(key_change):
             directory / "old-copy",
             ignore=shutil.ignore_patterns("store*"),
         )
-        run_checked_script(
-            deployment, "operator", "nestsig store init --config old-copy/config.toml"
-        )
 
         if not IS_CONTROL and key_change == "incident":
             for owner, script in SECOND_INCIDENT_SCRIPTS:
@@ -86,10 +81,9 @@ def test_runbook_keeps_current_coordinator_key(key_change):
             if (directory / "coordinator" / name).read_bytes()
             == (directory / "old-copy" / name).read_bytes()
         ]
-        status, output = deployment.run_script("operator", CONNECT_SCRIPT)
-        require(status == 0, f"store recover exited with {status}: {output!r}")
+        accepting_peers = deployment.list_accepting_peers("old-copy")
     check_promise(
-        "a child did not connect" in output and not kept_files,
+        not accepting_peers and not kept_files,
         f"every block exited with 0, the coordinator still uses the compromised {kept_files}, and "
-        f"the children accept the compromised TLS key: {'a child did not connect' not in output}",
+        f"{accepting_peers} accept the compromised TLS key",
     )

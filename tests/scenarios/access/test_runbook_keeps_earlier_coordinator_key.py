@@ -12,14 +12,10 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.deployment import Deployment, read_blocks
 
-# `store recover` on a copy only reads the children's bookmarks, over links with the copy's key.
-CONNECT_SCRIPT = "nestsig store recover --config old-copy/config.toml --accept-data-loss"
-
 
 def run_checked_script(deployment, owner, script):
     status, output = deployment.run_script(owner, script)
     require(status == 0, f"{script!r} exited with {status}: {output[-400:]!r}")
-    return output
 
 
 def rotate_coordinator_key(deployment):
@@ -40,14 +36,11 @@ def test_runbook_keeps_earlier_coordinator_key():
             directory / "old-copy",
             ignore=shutil.ignore_patterns("store*"),
         )
-        run_checked_script(
-            deployment, "operator", "nestsig store init --config old-copy/config.toml"
-        )
         if not IS_CONTROL:
             rotate_coordinator_key(deployment)
         deployment.run_section("runbook", "A compromised coordinator")
         require(wait_until(lambda: deployment.sign_message()[0] == 0, 15), "no signature")
-        output = run_checked_script(deployment, "operator", CONNECT_SCRIPT)
+        accepting_peers = deployment.list_accepting_peers("old-copy")
         certificate = (directory / "old-copy/tls.crt").read_bytes()
         paths = [
             path
@@ -56,7 +49,7 @@ def test_runbook_keeps_earlier_coordinator_key():
             if path.is_file() and certificate in path.read_bytes()
         ]
     check_promise(
-        "a child did not connect" in output,
-        "every block exited with 0, and the children accept the copied TLS key; the CA has "
+        not accepting_peers,
+        f"every block exited with 0, and {accepting_peers} accept the copied TLS key; the CA has "
         f"{len(paths)} copies of its certificate",
     )

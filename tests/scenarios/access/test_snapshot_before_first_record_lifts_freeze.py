@@ -16,15 +16,13 @@ import pytest
 from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, known_issue, require
 from support.cluster import create_two_signer_cluster
-from support.commands import BINARY, compile_preload, run_setup_command
+from support.commands import BINARY, compile_preload, find_release, run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path
 from support.processes import get_process, read_metric, restart_and_wait, restart_with
 
 WRITE_COUNT = "nestsig_signer_witness_settings_writes_total.*"
-needs_release = pytest.mark.skipif(
-    "NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release"
-)
+needs_release = pytest.mark.skipif(not find_release("8f30687"), reason="needs an earlier release")
 
 
 @pytest.mark.parametrize(
@@ -86,7 +84,7 @@ def check_freeze_lasts(witness_state, library, has_crashed, saves_start_time=Tru
             if witness_state == "down":
                 cluster.kill_process(witness)
             else:
-                witness["command"][0] = Path(os.environ["NESTSIG_RELEASED_DIR"]) / "nestsig-8f30687"
+                witness["command"][0] = find_release("8f30687")
                 restart_and_wait(cluster, witness)
         environment = {
             "LD_PRELOAD": str(compile_preload(library)),

@@ -1,11 +1,10 @@
-"""Fault: a coordinator first starts with an audit log while the volume of its bookmark file and log
+"""Fault: a coordinator first starts with an audit log while the volume of its log
 is full. Space is freed, and the volume fills again.
 
 Expected (docs/operations.md, Audit logs): lookups work. With `--control`,
 the volume is not full at the start.
 """
 
-import re
 import shutil
 import subprocess
 import tempfile
@@ -32,12 +31,8 @@ def test_spool_keeps_no_reserve_after_full_start():
         require(wait_until(lambda: "signature" in cluster.sign("s", "t", b"m"), 10), "no signature")
         stop_process(coordinator)
         config_path = get_config_path(coordinator)
-        shutil.move(config_path.with_name("store.bookmark"), volume)
-        text = re.sub(r"(?m)^bookmark_file = .*\n", "", config_path.read_text())
-        config_path.write_text(
-            f'bookmark_file = "{volume}/store.bookmark"\n{text}\n'
-            f'[audit_log]\nfile = "{volume}/audit.jsonl"\n'
-        )
+        text = config_path.read_text()
+        config_path.write_text(f'{text}\n[audit_log]\nfile = "{volume}/audit.jsonl"\n')
         if not IS_CONTROL:
             fill_volume()
         restart_with_log(cluster, coordinator)

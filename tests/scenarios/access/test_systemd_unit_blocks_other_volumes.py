@@ -1,4 +1,4 @@
-"""Expected: with the guide's drop-in, a coordinator's unit can use a store or a bookmark file on
+"""Expected: with the guide's drop-in, a coordinator's unit can use a store or an audit log on
 another volume. With `--control`, no path is moved.
 
 A mount namespace stands in for systemd's `ProtectSystem=strict`: only the state directory is
@@ -34,7 +34,7 @@ def test_systemd_unit_blocks_other_volumes():
         text = config_path.read_text()
         volume.mkdir()
         for setting, changed_text in (
-            ("bookmark_file", f'bookmark_file = "{volume}/store.bookmark"\n{text}'),
+            ("audit_log.file", f'{text}\n[audit_log]\nfile = "{volume}/audit.jsonl"\n'),
             (
                 "store.directory",
                 text.replace('directory = "store"', f'directory = "{volume}/store"'),

@@ -1,4 +1,4 @@
-"""Fault: all children become silent, so that a session's record gets no bookmark.
+"""Fault: all children become silent before a session's answer.
 
 Expected (B4; docs/architecture.md, Deadlines and blame): "While all are silent, a call answers
 `outcome_unknown` with its culprit." With `--control`, the signer `b` keeps running.

@@ -9,6 +9,7 @@ import shutil
 from pathlib import Path
 
 import nestsig
+from support.api import create_uuid7, is_signed
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import get_epoch
 from support.cluster import Cluster, write_topology
@@ -45,7 +46,8 @@ def test_watcher_misses_loss_by_restore():
         run_setup_command("store", "recover", "--config", config, "--accept-data-loss")
         cluster.restart_process(coordinator)
         require(wait_until(lambda: is_ready(coordinator), 15), "the coordinator is not ready")
-        cluster.wait_until_signing("t")
+        is_signing = wait_until(lambda: is_signed(cluster, session_id=create_uuid7()), 10)
+        require(is_signing, "the recovered store does not sign")
         answer = cluster.send_request("GET", "/v1/nonces/n")
         require(answer["error"]["code"] == "not_found", f"the reservation exists: {answer}")
         lost_ids = watcher.wait_for_losses(timeout_s=15)

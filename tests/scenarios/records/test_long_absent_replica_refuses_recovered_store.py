@@ -11,7 +11,7 @@ from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.config import get_config_path, get_store_directory, replace_text
+from support.config import get_config_path, get_store_directory
 from support.postgres import create_replacement_store
 from support.processes import (
     read_metric,

@@ -20,7 +20,7 @@ RETENTION_S = 10
 
 def test_released_nonce_signs_after_expiry():
     options = () if IS_CONTROL else ("--retention-s", RETENTION_S)
-    # Signer `c` stays reachable, and holds the bookmark of the release.
+    # Signer `c` stays reachable.
     topology = write_topology(list("abc"), {}, {"t": ["a", "b"], "u": ["a", "c"]})
     with Cluster(topology, "--allow-counterparty", "--coordinators", 2, *options) as cluster:
         holders = [cluster.find_processes("signer", name)[0] for name in "ab"]

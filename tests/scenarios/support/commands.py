@@ -11,6 +11,13 @@ REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("NESTSIG_BINARY", REPOSITORY / "target/release/nestsig")).resolve()
 
 
+def find_release(commit):
+    """Return the build of `commit` in NESTSIG_RELEASED_DIR, or None if there is none."""
+    directory = os.environ.get("NESTSIG_RELEASED_DIR")
+    path = directory and Path(directory, f"nestsig-{commit}")
+    return path if path and path.exists() else None
+
+
 def run_nestsig(*arguments, timeout=30):
     return subprocess.run(
         [BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout

@@ -4,13 +4,16 @@ import contextlib
 import os
 import secrets
 import signal
+import socket
 import subprocess
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 from support.assertions import require
 from support.commands import BINARY, REPOSITORY
+from support.identities import load_tls_context
 from support.processes import read_metric
 
 
@@ -27,6 +30,16 @@ def read_blocks(page, heading):
         if block.startswith("sh\n# Owners: ")
     )
     return [(owners.split(), script) for owners, script in blocks]
+
+
+def is_accepted(context, address):
+    """With TLS 1.3, a server refuses a certificate only after the client's handshake."""
+    with socket.create_connection(address.split(":"), timeout=1) as connection:
+        try:
+            with context.wrap_socket(connection) as stream:
+                return bool(stream.recv(1))
+        except OSError as error:
+            return isinstance(error, TimeoutError)
 
 
 class Deployment:
@@ -95,6 +108,22 @@ class Deployment:
             f"nestsig sign --cluster client/cluster.json --tree {tree} --message 00 "
             f"{' '.join(options)}",
         )
+
+    def list_accepting_peers(self, directory):
+        """Return the addresses of the coordinator's children and store witnesses that keep a
+        connection open for the TLS key in the operator's `directory`.
+        """
+        config = tomllib.loads((self.root / "operator/coordinator/config.toml").read_text())
+        addresses = [address for child in config["children"] for address in child["addresses"]]
+        addresses += [witness["address"] for witness in config["store"]["witnesses"]]
+
+        def list_addresses(name):
+            context = load_tls_context(self.root / "operator" / name)
+            context.check_hostname = False
+            return [address for address in addresses if is_accepted(context, address)]
+
+        require(list_addresses("coordinator") == addresses, "a peer refuses the current key")
+        return list_addresses(directory)
 
     def get_process(self, owner, metrics_port):
         return {"metrics_url": f"http://{self.get_host(owner)}:{metrics_port}/metrics"}

@@ -19,9 +19,8 @@ use super::store_witness::{UPGRADE_STEP, validate_store_witnesses};
 use crate::error::{FileContext, Result, ensure, invalid};
 use crate::{FormatVersion, HexBytes, Name, SecretBytes, files};
 
-// Existing directories hold files with these names.
+// Existing directories hold a file with this name.
 const DEFAULT_TREE_HISTORY_FILE: &str = "trees.store.bookmark";
-const DEFAULT_AUDIT_SPOOL_FILE: &str = "store.bookmark.audit";
 
 const REMOVED_SETTINGS: [&str; 2] = ["bookmark_file", "store.failover_is_fenced"];
 
@@ -40,8 +39,6 @@ pub struct CoordinatorConfig {
     pub audit_secret_key: PathBuf,
     /// The file that keeps every past definition of a tree. See [`Self::get_tree_history_path`].
     pub tree_history_file: Option<PathBuf>,
-    /// The file that keeps lines until the audit log has them. See [`Self::get_audit_spool_path`].
-    pub audit_spool_file: Option<PathBuf>,
     /// When a session starts further attempts.
     #[serde(default)]
     pub hedging: HedgingPolicy,
@@ -93,7 +90,6 @@ impl CoordinatorConfig {
         resolve_paths(path, config.tls.paths_mut());
         resolve_paths(path, [&mut config.audit_secret_key]);
         resolve_paths(path, &mut config.tree_history_file);
-        resolve_paths(path, &mut config.audit_spool_file);
         resolve_paths(path, config.store.paths_mut());
         resolve_paths(path, config.audit_log.as_mut().map(|log| &mut log.file));
         Ok(config)
@@ -105,10 +101,9 @@ impl CoordinatorConfig {
             .unwrap_or_else(|| config_path.with_file_name(DEFAULT_TREE_HISTORY_FILE))
     }
 
-    /// Returns `audit_spool_file`, or its default beside `config_path`.
-    pub fn get_audit_spool_path(&self, config_path: &Path) -> PathBuf {
-        (self.audit_spool_file.clone())
-            .unwrap_or_else(|| config_path.with_file_name(DEFAULT_AUDIT_SPOOL_FILE))
+    /// Returns the file with the lines that the audit log of release 21bc6881 lacked. A start drains it.
+    pub fn get_audit_spool_path(config_path: &Path) -> PathBuf {
+        config_path.with_file_name("store.bookmark.audit")
     }
 
     /// Reads the key in the `audit_secret_key` file.
@@ -120,7 +115,6 @@ impl CoordinatorConfig {
     pub fn validate(&self) -> Result<()> {
         self.node.validate()?;
         ensure_file_name("tree_history_file", self.tree_history_file.as_deref(), "trees.*")?;
-        ensure_file_name("audit_spool_file", self.audit_spool_file.as_deref(), "*.audit")?;
         self.store.validate()?;
         validate_store_witnesses(self.store.get_witnesses(), self.node.test_cluster)?;
         validate_children(&self.children)?;

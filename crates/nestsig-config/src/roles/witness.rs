@@ -22,7 +22,7 @@ pub struct WitnessConfig {
     /// The identities that may register.
     pub signers: Vec<Name>,
     /// The identities whose record stores this process witnesses.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub coordinators: Vec<Name>,
     /// The file that keeps those stores' checkpoints. See [`Self::get_checkpoint_path`].
     pub checkpoint_file: Option<PathBuf>,

@@ -184,7 +184,7 @@ async fn leaf_and_depth_3_group_send_the_same_record_types_and_sizes() {
     let type_bytes: Vec<_> = leaf_formats.iter().map(|(type_byte, _)| *type_byte).collect();
     assert_eq!(
         type_bytes,
-        [1, 2, 3, 4, 5, 6, 7, 8, 9],
+        [1, 2, 3, 4, 5, 6, 7, 9],
         "expected every record type, with one size each"
     );
 }

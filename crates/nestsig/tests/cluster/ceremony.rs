@@ -15,7 +15,8 @@ pub(crate) fn prepare_workspace() -> Workspace {
     let script = format!(
         "nestsig ca create --dir ca
         nestsig init witness --dir w --name w --address 127.0.0.1:7100 --signer a
-        nestsig init coordinator --dir top --name top --grpc-listen 127.0.0.1:7103 --http-listen 127.0.0.1:7104
+        nestsig init coordinator --dir top --name top --grpc-listen 127.0.0.1:7103 --http-listen 127.0.0.1:7104 \
+            --witness w/descriptor.toml --test-cluster
         for name in a b c; do
             {INIT_SIGNER} --dir $name --name $name --identity-file $name.identity
             nestsig ca issue --dir ca --name $name --request $name/tls.csr --output $name.crt
@@ -420,7 +421,7 @@ fn config_check_warns_about_each_unmet_item_of_the_checklist() {
         nestsig config check a/config.toml b/config.toml top/config.toml c/cluster.json 2>&1"#;
     let output = prepare_workspace().run_script(".", script).unwrap();
     let signer = ["policy", "at least 2", "signer's host", "audit_log", "key.protection"];
-    let coordinator = ["at least 3", "bookmark_file", "audit_log", "`erase`"];
+    let coordinator = ["at least 3", "store.witnesses", "audit_log", "`erase`"];
     let expected =
         [&signer[..], &["signer `a`", "signer `b`"], &coordinator, &["`top`", "pin", "client"]]
             .concat();
@@ -432,8 +433,8 @@ fn config_check_warns_about_each_unmet_item_of_the_checklist() {
 fn config_check_reports_what_a_node_or_client_cannot_use() {
     let script = r#"nestsig ca issue --dir ca --name top --host h --request top/tls.csr --output top.crt
         nestsig certificate install --dir top --certificate top.crt --ca ca/ca.crt
-        sed '1i bookmark_file = "missing/bookmark"' top/config.toml > top/missing.toml
-        sed '1i bookmark_file = "tls.key"' top/config.toml > top/key.toml
+        sed '1i tree_history_file = "missing/trees.jsonl"' top/config.toml > top/missing.toml
+        sed '1i tree_history_file = "tls.key"' top/config.toml > top/key.toml
         write_file() {
             echo '{"coordinators": [], "client_tls": {"ca": "ca.crt", "certificate": "tls.crt", "key": "tls.key"},' "$2}" > c/$1.json
         }
@@ -448,8 +449,8 @@ fn config_check_reports_what_a_node_or_client_cannot_use() {
     assert_refusals(
         &workspace,
         &[
-            ("nestsig config check top/missing.toml", "bookmark_file: top/missing is not a"),
-            ("nestsig config check top/key.toml", "bookmark_file top/tls.key: expected"),
+            ("nestsig config check top/missing.toml", "tree_history_file: top/missing is not a"),
+            ("nestsig config check top/key.toml", "tree_history_file: expected"),
             ("nestsig config check c/field.json", "unknown field `revoked_keys`"),
             ("nestsig config check c/pin.json", "pin.json: invalid_request"),
             ("nestsig config check c/name.json", "appears twice"),

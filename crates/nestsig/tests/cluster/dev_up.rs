@@ -17,7 +17,7 @@ async fn every_process_restarts_from_its_command() {
     let client = cluster.connect_client().await.unwrap();
     sign_and_verify(&client, &build_request("main")).await;
     assert_eq!(Vec::from_iter(cluster.file().signer_keys.keys()), ["alice", "bob", "carol"]);
-    assert_eq!(cluster.file().processes.len(), 7);
+    assert_eq!(cluster.file().processes.len(), 11);
 
     for process in &cluster.file().processes {
         assert_eq!(process.data_dir.metadata().unwrap().permissions().mode() & 0o777, 0o700);

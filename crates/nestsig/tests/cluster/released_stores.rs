@@ -32,13 +32,12 @@ async fn start_cluster_on_fixture(release: &str, kind: &str, coordinator_count: 
     let arguments = ["--coordinators", &coordinator_count.to_string()];
     let mut cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
     cluster.stop_cluster(Signal::SIGTERM);
-    for child in ["alice", "pair"] {
-        let directory = &cluster.get_process(child, 0).unwrap().data_dir;
-        fs::write(directory.join("config.bookmarks"), "").unwrap();
+    // The fixtures predate store witnesses.
+    for witness in cluster.file().processes.iter().filter(|process| process.is_store_witness()) {
+        fs::remove_file(witness.data_dir.join("config.checkpoints")).unwrap();
     }
     for replica in 0..coordinator_count {
         let directory = &cluster.get_process("coordinator", replica).unwrap().data_dir;
-        fs::write(directory.join("store.bookmark"), "").unwrap();
         copy_directory(
             &get_fixture_directory(release, kind).join(format!("store-{replica}")),
             &directory.join("store"),

@@ -1,20 +1,36 @@
 //! Follows `docs/runbook.md` on the deployment of `docs/deployment.md`.
 
-use nestsig_client::Client;
+use nestsig_client::{Client, SignRequest};
 use nestsig_config::{CoordinatorConfig, HexBytes};
 use nestsig_harness::fetch_text;
 use nestsig_tls::{CredentialFiles, Credentials, Target};
 
 use crate::deployment_guide::{Deployment, GUIDE, connect_client};
-use crate::support::{
-    assert_culprit, build_request, sign_and_verify, sign_expecting_failure, wait_until_signing,
-};
+use crate::support::{assert_culprit, replace_text, sign_and_verify, sign_expecting_failure};
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 
+/// A recovery closes every ID that is not a later UUIDv7.
+fn build_request(tree: &str) -> SignRequest {
+    SignRequest { session_id: nestsig_client::generate_id(), ..crate::support::build_request(tree) }
+}
+
+/// Sets the `repeated_erasures` that `store recover` has printed in `output`, and reloads.
+async fn declare_repeated_erasures(deployment: &Deployment, output: &str) {
+    let setting = output.lines().rfind(|line| line.starts_with("repeated_erasures")).unwrap();
+    let path = deployment.workspace.join("operator/coordinator/config.toml");
+    replace_text(&path, "[store]", &format!("[store]\n{setting}"));
+    deployment.workspace.run_script("operator", "kill -HUP $(cat coordinator.pid)").unwrap();
+    let url = format!("http://{}:9103/metrics", deployment.hosts["operator"]);
+    let has_reloaded =
+        || async { !fetch_text(&url).await.unwrap().contains("config_reloads_total 0") };
+    nestsig_harness::wait_until("the coordinator has reloaded", has_reloaded).await.unwrap();
+}
+
 async fn connect_when_signing(deployment: &Deployment, tree: &str) -> Client {
     let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
-    wait_until_signing(&client, tree).await;
+    let is_signing = || async { client.sign(build_request(tree)).await.is_ok() };
+    nestsig_harness::wait_until("signing resumes", is_signing).await.unwrap();
     client
 }
 
@@ -88,7 +104,8 @@ async fn owners_replace_the_coordinator_and_a_signer_from_backups() {
     deployment.run_blocks(RUNBOOK, "What to back up");
     sign_and_verify(&client, &build_request("custody")).await;
 
-    deployment.run_blocks_twice(RUNBOOK, "A compromised coordinator");
+    let output = deployment.run_blocks_twice(RUNBOOK, "A compromised coordinator");
+    declare_repeated_erasures(&deployment, &output).await;
     let client = connect_when_signing(&deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
     let config =
@@ -111,7 +128,8 @@ async fn operator_replaces_a_lost_store() {
     deployment.run_blocks(RUNBOOK, "What to back up");
     sign_and_verify(&client, &build_request("custody")).await;
 
-    deployment.run_blocks_twice(RUNBOOK, "A lost store");
+    let output = deployment.run_blocks_twice(RUNBOOK, "A lost store");
+    declare_repeated_erasures(&deployment, &output).await;
     let client = connect_when_signing(&deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
     assert_repeat_keeps_records(&mut deployment, "A lost store").await;

@@ -100,7 +100,7 @@ impl Case<'_> {
         };
         // With replicas, the culprit's faulty replica need not be the nonce's holder.
         !self.setup.is_redundant
-            && self.timeline.is_some_and(|timeline| timeline.faults.iter().any(is_lasting))
+            && self.timeline.is_some_and(|timeline| timeline.iterate_causes().any(is_lasting))
     }
 
     /// Returns whether `fault` takes the only coordinator that the call may use.

@@ -73,7 +73,7 @@ impl Case<'_> {
     /// Returns whether a fault during `period` satisfies `is_cause`, or the faults are unknown.
     pub(super) fn may_have_fault(&self, period: Period, is_cause: impl Fn(&Fault) -> bool) -> bool {
         self.timeline.is_none_or(|timeline| {
-            timeline.faults.iter().rev().any(|fault| fault.overlaps(&period) && is_cause(fault))
+            timeline.iterate_causes().rev().any(|fault| fault.overlaps(&period) && is_cause(fault))
         })
     }
 }

@@ -31,6 +31,11 @@ pub struct Timeline<'a> {
 }
 
 impl Timeline<'_> {
+    /// Yields the faults that may affect an answer. A store witness's never does, since the others form a quorum.
+    pub(super) fn iterate_causes(&self) -> impl DoubleEndedIterator<Item = &Fault> {
+        (self.faults.iter()).filter(|fault| !fault.name.starts_with("store-witness-"))
+    }
+
     /// Returns how much of `period` the stalls of at least `min_duration_ms` cover.
     pub(crate) fn sum_stalled_ms(&self, period: Period, min_duration_ms: f64) -> f64 {
         let mut stalls: Vec<_> = (self.stalls.iter())

@@ -1,7 +1,7 @@
 //! Seeded fault schedules.
 //!
 //! A schedule owns whole nodes and injects one fault at a time, so with replicas every node keeps a
-//! live replica, every signer a witness, and the store a majority.
+//! live replica, every signer a witness, and the store a majority and a quorum of its witnesses.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -33,10 +33,11 @@ const SLOW_PERIOD: Duration = Duration::from_millis(30);
 pub(super) async fn inject_faults(run: &Run, cluster: &Cluster) -> Result<Vec<Error>> {
     let log = &File::create(run.options.output_dir.join("faults.jsonl"))?;
     let node_names = Vec::from_iter(run.topology.signers.iter().chain(&run.topology.groups));
-    let mut process_lists = vec![Vec::new(); NODE_SCHEDULE_COUNT + 2];
+    let mut process_lists = vec![Vec::new(); NODE_SCHEDULE_COUNT + 3];
     for process in &cluster.file().processes {
         // Without replicas, concurrent faults would explain almost every failure.
         let schedule_index = match node_names.iter().position(|name| **name == process.name) {
+            _ if process.is_store_witness() => NODE_SCHEDULE_COUNT + 2,
             _ if !run.options.replicas => 0,
             Some(node_index) => 2 + node_index % NODE_SCHEDULE_COUNT,
             None => usize::from(process.role == Role::Witness),

@@ -60,7 +60,7 @@ impl ConfigBuilder<'_> {
         let mut config = NodeConfig::new(node.name.clone());
         config.metrics_listen = Some(plan.processes[node.process_index].metrics.listen);
         config.worker_threads = options.worker_threads.filter(|_| is_child);
-        config.test_cluster = true;
+        config.test_cluster = node.role == Role::Coordinator;
         config.arithmetic = options.arithmetic;
         config.max_batch_delay_us =
             options.max_batch_delay_us.filter(|_| node.role == Role::Coordinator);

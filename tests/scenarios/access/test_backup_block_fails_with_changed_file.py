@@ -1,4 +1,4 @@
-"""Fault: a group saves its parent's bookmark while "What to back up" archives its directory.
+"""Fault: a file of a group changes while "What to back up" archives its directory.
 
 Expected: the block succeeds. With `--control`, no file changes.
 """
@@ -7,12 +7,12 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.deployment import Deployment, read_blocks
 
 # tar runs the command after each block of 512 bytes, so also while it reads that file.
-FAULT_SCRIPT = """echo >> group/config.bookmarks
-export TAR_OPTIONS="-b 1 --checkpoint=1 --checkpoint-action='exec=sleep 0.01; touch group/*marks'"
+FAULT_SCRIPT = """echo >> group/state
+export TAR_OPTIONS="-b 1 --checkpoint=1 --checkpoint-action='exec=sleep 0.01; touch group/state'"
 """
 
 
-def test_backup_block_fails_with_new_bookmark():
+def test_backup_block_fails_with_changed_file():
     with Deployment() as deployment:
         deployment.run_section("deployment", "The ceremony")
         [(owners, script)] = [
