@@ -23,7 +23,7 @@ fn run_seed(
 fn get_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("NESTSIG_STORE_SEEDS") else { return SEEDS };
     let (start, end) = text.split_once("..").expect("NESTSIG_STORE_SEEDS has the form START..END");
-    start.parse().unwrap()..end.parse().unwrap()
+    start.parse().expect("START is a number")..end.parse().expect("END is a number")
 }
 
 #[test]
