@@ -11,7 +11,7 @@ use nestsig_store::testing::{copy_directory, is_on_disk};
 use nestsig_store_rocksdb::{Database, RocksConfig};
 use nix::sys::signal::Signal;
 
-use crate::store_rollback::run_store_command;
+use crate::store_rollback::{accept_loss, run_store_command};
 use crate::support::{SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster};
 use crate::workspace::Workspace;
 
@@ -127,7 +127,7 @@ async fn backup_is_restored() {
             .unwrap();
         let backup_file = get_fixture_directory(release, "embedded").join("records.backup");
         run_store_command(&cluster, &format!("restore --input {backup_file:?} --directory store"));
-        run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
+        accept_loss(&cluster);
         cluster.restart_process("coordinator", 0).await.unwrap();
         assert_recorded_answers(&cluster, release, "embedded").await;
     }

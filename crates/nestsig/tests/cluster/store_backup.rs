@@ -7,6 +7,7 @@ use nestsig_harness::run_command;
 use nestsig_proto::v1::ErrorCode;
 use nestsig_store_postgres::testing::PostgresServer;
 
+use crate::store_rollback::accept_loss;
 use crate::support::{
     BINARY, SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster, wait_until_signing,
 };
@@ -28,7 +29,7 @@ async fn restored_store_repeats_only_sessions_in_the_backup() {
     let (earlier_request, later_request) = (build_request("main"), build_request("main"));
     let earlier_session = sign_and_verify(&client, &earlier_request).await;
     run_store_command("backup --directory store --output records.backup").unwrap();
-    let later_session = sign_and_verify(&client, &later_request).await;
+    sign_and_verify(&client, &later_request).await;
 
     cluster.kill_process("coordinator", 0).await.unwrap();
     let restore_arguments = "restore --input records.backup --directory store";
@@ -36,15 +37,14 @@ async fn restored_store_repeats_only_sessions_in_the_backup() {
     assert!(error.to_string().contains("never overwritten"), "{error}");
     std::fs::remove_dir_all(data_directory.join("store")).unwrap();
     run_store_command(restore_arguments).unwrap();
-    run_store_command("recover --config config.toml --accept-data-loss").unwrap();
+    accept_loss(&cluster);
     cluster.start_process("coordinator", 0).unwrap();
     cluster.wait_until_ready("coordinator", 0).await.unwrap();
 
     let client = cluster.connect_client().await.unwrap();
     let repeated_session = sign_and_verify(&client, &earlier_request).await;
     assert_eq!(repeated_session.signature(), earlier_session.signature());
-    let repeated_session = sign_and_verify(&client, &later_request).await;
-    assert_ne!(repeated_session.signature(), later_session.signature());
+    assert_eq!(client.sign(later_request).await.unwrap_err().code(), ErrorCode::Expired);
 }
 
 #[tokio::test]

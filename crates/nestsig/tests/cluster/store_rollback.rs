@@ -8,7 +8,7 @@ use nestsig_harness::{Cluster, wait_until};
 use nestsig_store::testing::{copy_directory, read_files};
 use nestsig_store_postgres::testing::PostgresServer;
 
-use crate::support::{SMALL_TOPOLOGY, build_request, sign_and_verify, start_cluster};
+use crate::support::{SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster};
 use crate::workspace::Workspace;
 
 fn get_node_directory(cluster: &Cluster, replica: usize) -> PathBuf {
@@ -19,6 +19,14 @@ fn get_node_directory(cluster: &Cluster, replica: usize) -> PathBuf {
 pub(crate) fn run_store_command(cluster: &Cluster, arguments: &str) -> String {
     let script = format!("cd {:?}\nnestsig store {arguments}", get_node_directory(cluster, 0));
     Workspace::new().run_script(".", &script).unwrap()
+}
+
+/// Runs `store recover` after a loss, and declares that the clients have repeated their erasures.
+pub(crate) fn accept_loss(cluster: &Cluster) {
+    let output = run_store_command(cluster, "recover --config config.toml --accept-data-loss");
+    let setting = output.lines().find(|line| line.starts_with("repeated_erasures")).unwrap();
+    let config_path = get_node_directory(cluster, 0).join("config.toml");
+    replace_text(&config_path, "[store]", &format!("[store]\n{setting}"));
 }
 
 async fn connect_to_coordinator(cluster: &Cluster, replica: usize) -> nestsig_client::Client {
