@@ -9,7 +9,7 @@ they have restarted without their files, or its host name changed between the sn
 
 **Cause** Nothing that survives the restore connects the freeze with this replica.
 
-**Fix** Open. In each case, a second execution from the same snapshot has no freeze, must sign, and leaves the copy and its witnesses in the same state:
+**Fix** [Witnesses now enforce a freeze](witness-freezes.md), and `freeze` fails without them. It was first left open, by this argument. In each case, a second execution from the same snapshot has no freeze, must sign, and leaves the copy and its witnesses in the same state:
 
 | Case | The execution that must sign |
 |---|---|
@@ -25,4 +25,4 @@ The first case includes a single witness that missed the freeze, if it answers t
 A signer that cannot write `config.started` also misses a later process's freeze if the snapshot precedes its first record. In the execution that must sign,
 that value is from a predecessor whose clock was ahead, and the owner has since resumed the signer.
 
-**Tests** The scenarios, which are expected to fail.
+**Tests** The scenarios.

@@ -19,6 +19,7 @@ impl NodeDirectory {
         self.create_atomically(|directory| {
             let name = config.node.name.clone();
             directory.create_request_file(&name, &[])?;
+            WitnessConfig::create_signer_records(&directory.join(CONFIG))?;
             let pin = directory.read_tls_pin()?;
             let descriptor = WitnessDescriptor { version: FormatVersion, name, address, pin };
             directory.create_toml_file(DESCRIPTOR, &descriptor)?;

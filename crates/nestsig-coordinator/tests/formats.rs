@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use nestsig_musig::{Contribution, Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
-use nestsig_node::witness::{WitnessReply, WitnessRequest};
+use nestsig_node::witness::{
+    RecordRequest, RecordStatus, SettingsState, SettingsVersion, WitnessReply, WitnessRequest,
+};
 use nestsig_records::call::{Culprit, Reservation};
 use nestsig_records::decision::DecisionRecord;
 use nestsig_records::records::*;
@@ -190,8 +192,25 @@ fn witness_records_match_their_snapshots() {
     assert_link_record(WitnessReply::Resumed { token, head }, "03 11*32 22*32");
     assert_link_record(WitnessReply::Conflict { token }, "04 11*32");
     assert_link_record(WitnessReply::UnknownIncarnation { token }, "05 11*32");
-    assert_link_record(WitnessReply::SaveResult { token, is_saved: true }, "06 11*32");
-    assert_link_record(WitnessReply::SaveResult { token, is_saved: false }, "07 11*32");
+    let settings = SettingsVersion { number: 5, digest: head };
+    for (request, expected) in [
+        (
+            RecordRequest::SetSettings { replica: token, settings, legacy_freeze: [0x33; 12] },
+            "09 11*32 22*32 00*7 05 33*12",
+        ),
+        (RecordRequest::Freeze { id: token }, "0a 11*32"),
+        (RecordRequest::Unfreeze { id: token }, "0b 11*32"),
+    ] {
+        assert_link_record(WitnessRequest::Record(request), expected);
+    }
+    for (freeze_id, settings, expected) in [
+        (Some(token), SettingsState::Current(5), "09 00000003 01 01 11*32 00 00*7 05"),
+        (None, SettingsState::Outdated(5), "09 00000003 01 00 01 00*7 05"),
+        (None, SettingsState::Unrecorded, "09 00000003 01 00 02"),
+    ] {
+        let status = RecordStatus { request_count: 3, freeze_id, settings, is_saved: true };
+        assert_link_record(WitnessReply::Status(status), expected);
+    }
 }
 
 #[test]

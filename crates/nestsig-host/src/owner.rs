@@ -10,8 +10,10 @@ use time::UtcDateTime;
 /// What an owner asks of a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OwnerRequest {
-    /// Refuse everything. Only deleting the replica's file undoes it.
+    /// Refuse everything.
     Freeze,
+    /// Undo a freeze. The replica's file must have this request too, so that a TLS key does not suffice.
+    Unfreeze,
     /// Issue no reserved nonces.
     Cordon,
     /// Undo a cordon.
@@ -23,6 +25,7 @@ impl OwnerRequest {
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Freeze => "freeze",
+            Self::Unfreeze => "unfreeze",
             Self::Cordon => "cordon",
             Self::Uncordon => "uncordon",
         }
@@ -30,15 +33,18 @@ impl OwnerRequest {
 
     /// Decodes `frame`.
     pub fn parse(frame: &[u8]) -> Result<Self> {
-        let mut requests = [Self::Freeze, Self::Cordon, Self::Uncordon].into_iter();
+        let mut requests = [Self::Freeze, Self::Unfreeze, Self::Cordon, Self::Uncordon].into_iter();
         requests
             .find(|request| request.as_str().as_bytes() == frame)
-            .context("expected an owner's request: freeze, cordon or uncordon")
+            .context("expected an owner's request: freeze, unfreeze, cordon or uncordon")
     }
 
     /// Returns the file that records this request for the replica with `config_path`.
     pub fn get_marker(self, config_path: &Path) -> MarkerFile {
-        let file_name = if self == Self::Freeze { "frozen" } else { "cordoned" };
+        let file_name = match self {
+            Self::Freeze | Self::Unfreeze => "frozen",
+            Self::Cordon | Self::Uncordon => "cordoned",
+        };
         MarkerFile { path: config_path.with_file_name(file_name), is_unsaved: false.into() }
     }
 }
@@ -65,13 +71,29 @@ impl MarkerFile {
     /// a command recognizes that the replica of a configuration has received its request.
     pub fn record_request(&self, request: OwnerRequest) -> Result<()> {
         if request == OwnerRequest::Uncordon {
-            self.is_unsaved.store(false, SeqCst);
-            return Ok(files::remove_file(&self.path)?);
+            self.remove_file()
+        } else {
+            self.write_cause(request.as_str())
         }
-        let text = format!("`nestsig {}` at {} UTC\n", request.as_str(), UtcDateTime::now());
+    }
+
+    /// Writes the file with the word `cause`.
+    pub fn write_cause(&self, cause: &str) -> Result<()> {
+        let text = format!("{cause} at {} UTC\n", UtcDateTime::now());
         let result = files::replace_public_file(&self.path, text);
         self.is_unsaved.store(result.is_err(), SeqCst);
         result.context("a restart will undo the request")
+    }
+
+    /// Returns whether the file was written with `cause`.
+    pub fn has_cause(&self, cause: &str) -> bool {
+        std::fs::read_to_string(&self.path).is_ok_and(|text| text.split(' ').next() == Some(cause))
+    }
+
+    /// Ends the restriction.
+    pub fn remove_file(&self) -> Result<()> {
+        self.is_unsaved.store(false, SeqCst);
+        Ok(files::remove_file(&self.path)?)
     }
 }
 
@@ -101,7 +123,10 @@ impl Cordon {
 
     /// Records `request`. The caller applies [`Self::is_set`] even after an error.
     pub fn record_request(&self, request: OwnerRequest) -> Result<()> {
-        ensure!(request != OwnerRequest::Freeze, "only a signer can be frozen");
+        ensure!(
+            matches!(request, OwnerRequest::Cordon | OwnerRequest::Uncordon),
+            "only a signer can be frozen"
+        );
         self.marker.record_request(request)?;
         ensure!(
             request == OwnerRequest::Cordon || !self.is_set(),

@@ -1,8 +1,10 @@
 //! The trees that a node's owner has agreed to take part in.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use nestsig_musig::KeyPath;
+use nestsig_signer_core::hash::hash_parts;
 use nestsig_wire::KeyBytes;
 use nestsig_wire::report::AuditPublicKey;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -75,6 +77,21 @@ impl Enrollments {
     /// Returns each enrollment once.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Enrollment>> {
         self.0.by_tree_key.values().filter_map(|aliases| aliases.first())
+    }
+
+    /// Returns a hash of everything that the enrollments permit, whatever their order.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        let hash_enrollment = |alias: &Arc<Enrollment>| {
+            let names = format!("{} {} {:?}", alias.tree_name, alias.parent_name, alias.audit_key);
+            let tree_key = alias.key_path.tree_key().to_bytes();
+            hash_parts(
+                "nestsig/enrollment",
+                &[&tree_key, &[alias.allow_counterparty.into()], names.as_bytes()],
+            )
+        };
+        let digests =
+            BTreeSet::from_iter(self.0.by_tree_key.values().flatten().map(hash_enrollment));
+        hash_parts("nestsig/enrollments", &[Vec::from_iter(digests).as_flattened()])
     }
 
     /// Returns the key of each tree that allows a counterparty, once per enrollment, with its parent.

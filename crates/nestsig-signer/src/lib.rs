@@ -6,10 +6,10 @@ mod checkpoint_file;
 mod checkpoint_saver;
 mod key;
 mod owner;
-mod register_file;
+mod record_file;
 mod self_test;
 mod signer;
-mod start_file;
+mod version_file;
 mod witness;
 mod witness_router;
 
@@ -25,12 +25,14 @@ pub enum Command {
     Witness(Arguments),
     /// Check a curve back end on this machine, by signing with throwaway keys.
     SelfTest(self_test::Arguments),
-    /// Make every replica of a signer refuse all requests, even after a restart.
+    /// Make every replica of a signer refuse all requests, even after a restart or a restore.
     Freeze(owner::FreezeArguments),
+    /// Let frozen or outdated replicas on this machine sign again, with their current settings.
+    Unfreeze(owner::LocalArguments),
     /// Stop replicas of signers and groups from issuing reserved nonces, even after a restart.
-    Cordon(owner::CordonArguments),
+    Cordon(owner::LocalArguments),
     /// Let cordoned replicas issue reserved nonces again.
-    Uncordon(owner::CordonArguments),
+    Uncordon(owner::LocalArguments),
     /// Decrypt the key for the signer that started this process.
     #[command(hide = true)]
     SendKey(Arguments),
@@ -42,8 +44,15 @@ impl Command {
         match self {
             Self::Signer(arguments) => signer::run(arguments.config_path),
             Self::Freeze(arguments) => owner::freeze_replicas(arguments),
-            Self::Cordon(arguments) => owner::change_cordons(arguments, OwnerRequest::Cordon),
-            Self::Uncordon(arguments) => owner::change_cordons(arguments, OwnerRequest::Uncordon),
+            Self::Unfreeze(arguments) => {
+                owner::change_local_replicas(arguments, OwnerRequest::Unfreeze)
+            }
+            Self::Cordon(arguments) => {
+                owner::change_local_replicas(arguments, OwnerRequest::Cordon)
+            }
+            Self::Uncordon(arguments) => {
+                owner::change_local_replicas(arguments, OwnerRequest::Uncordon)
+            }
             Self::SelfTest(arguments) => self_test::run(&arguments),
             Self::SendKey(arguments) => key::send_key(&arguments.config_path),
             Self::Witness(arguments) => witness::run(arguments.config_path),

@@ -1,4 +1,4 @@
-//! `nestsig freeze`, `cordon` and `uncordon`: an owner's requests to running replicas.
+//! `nestsig freeze`, `unfreeze`, `cordon` and `uncordon`: an owner's requests to running replicas.
 
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -8,32 +8,55 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::{join, join_all};
 use futures::{Stream, StreamExt, stream};
-use nestsig_config::{Address, ConfigFields, NodeConfig};
+use nestsig_config::{Address, ConfigFields, NodeConfig, files};
 use nestsig_host::owner::OwnerRequest;
 use nestsig_host::settings::load_credentials;
-use nestsig_node::signer::{RecordState, Signer};
+use nestsig_node::signer::Signer;
+use nestsig_node::witness::RecordStatus;
 use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
 use nestsig_tls::{Target, create_channel, create_endpoint, remove_status_details};
 use tonic::Streaming;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long `freeze` waits for the witnesses of a replica that is already frozen.
+/// How long a command waits for the witnesses of a replica that has already applied its request.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 const RECORD_QUERY_INTERVAL: Duration = Duration::from_millis(10);
-/// Asks a signer which witnesses have not saved its current settings.
-pub(crate) const RECORD_QUERY: &str = "list-witnesses";
-/// Precedes their names while one of them has not answered.
+/// Asks a signer which witnesses have not saved its freeze.
+const FREEZE_QUERY: &str = "list-witnesses";
+/// Asks a signer which witnesses have not saved that it may sign.
+const UNFREEZE_QUERY: &str = "list-refusing-witnesses";
+/// Precedes their names.
 const PENDING_PREFIX: &str = "pending: ";
-const UNSAVED_PREFIX: &str = "unsaved: ";
 
-/// Returns `Ok` if every witness has saved the settings of `signer`, and otherwise the reply that names the others.
-pub(crate) fn answer_record_query(signer: &Signer) -> Result<(), String> {
-    let (names, states): (Vec<_>, Vec<_>) =
-        signer.iter_record_states().filter(|(_, state)| *state != RecordState::Saved).unzip();
-    let prefix =
-        if states.contains(&RecordState::Pending) { PENDING_PREFIX } else { UNSAVED_PREFIX };
-    if names.is_empty() { Ok(()) } else { Err(format!("{prefix}{}", names.join(", "))) }
+/// Returns `None` if `frame` is no query, and an error that names the witnesses if there are any.
+pub(crate) fn answer_record_query(signer: &Signer, frame: &[u8]) -> Option<Result<(), String>> {
+    let is_expected: fn(RecordStatus) -> bool = match str::from_utf8(frame).ok()? {
+        FREEZE_QUERY => |status| status.freeze_id.is_some(),
+        UNFREEZE_QUERY => |status| !status.refuses_extensions(),
+        _ => return None,
+    };
+    let others =
+        signer.iter_saved_statuses().filter(|(_, status)| !status.is_some_and(is_expected));
+    let names = Vec::from_iter(others.map(|(name, _)| name));
+    Some(if names.is_empty() {
+        Ok(())
+    } else {
+        Err(format!("{PENDING_PREFIX}{}", names.join(", ")))
+    })
+}
+
+/// How far a replica has confirmed a request.
+#[derive(Clone, Copy, PartialEq)]
+enum Confirmation {
+    None,
+    /// It has applied the request, but a witness has not saved that.
+    Replica,
+    Complete,
+}
+
+fn count_confirmations(results: &[Confirmation]) -> usize {
+    results.iter().filter(|result| **result != Confirmation::None).count()
 }
 
 /// The arguments of `freeze`.
@@ -47,10 +70,10 @@ pub struct FreezeArguments {
     addresses: Vec<Address>,
 }
 
-/// The arguments of `cordon` and `uncordon`.
+/// The arguments of `unfreeze`, `cordon` and `uncordon`.
 #[derive(clap::Args)]
-pub struct CordonArguments {
-    /// The configurations of signer or group replicas on this machine.
+pub struct LocalArguments {
+    /// The configurations of replicas on this machine.
     #[arg(long = "config", value_name = "FILE", required = true, num_args = 1..)]
     config_paths: Vec<PathBuf>,
 }
@@ -69,15 +92,23 @@ pub(crate) async fn freeze_replicas(arguments: FreezeArguments) -> Result<()> {
     addresses.retain(|address| Some(address.as_str()) != replica.get_address().as_deref());
 
     let requests = join_all(addresses.iter().map(|address| replica.send_request(address)));
-    let (is_applied, results) = join(replica.apply_locally(), requests).await;
-    let (expected, actual) = (results.len(), results.iter().filter(|&&is_done| is_done).count());
+    let (local_result, results) = join(replica.apply_locally(), requests).await;
+    let (expected, actual) = (results.len(), count_confirmations(&results));
     ensure!(
         actual == expected,
         "expected {expected} other replicas of `{}` to confirm, got {actual}. On each remaining one, create \
          the file `frozen` beside its configuration and send SIGHUP",
         replica.node.name
     );
-    ensure!(is_applied, "the replica of {} did not confirm", config_path.display());
+    ensure!(
+        local_result != Confirmation::None,
+        "the replica of {} did not confirm",
+        config_path.display()
+    );
+    ensure!(
+        local_result == Confirmation::Complete && !results.contains(&Confirmation::Replica),
+        "the replicas are frozen, but restoring one can lift that: repeat the command until every witness has saved it"
+    );
     descriptor_result.context(
         "cannot tell whether every replica is frozen; correct the descriptor, or remove it and give \
          all addresses as arguments",
@@ -99,15 +130,19 @@ fn add_published_addresses(path: &Path, addresses: &mut Vec<Address>) -> Result<
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub(crate) async fn change_cordons(
-    arguments: CordonArguments,
+pub(crate) async fn change_local_replicas(
+    arguments: LocalArguments,
     request: OwnerRequest,
 ) -> Result<()> {
     let replicas = arguments.config_paths.iter().map(|path| Replica::read(path, request));
     let replicas = replicas.collect::<Result<Vec<_>>>()?;
     let results = join_all(replicas.iter().map(Replica::apply_locally)).await;
-    let (expected, actual) = (results.len(), results.iter().filter(|&&is_done| is_done).count());
+    let (expected, actual) = (results.len(), count_confirmations(&results));
     ensure!(actual == expected, "expected {expected} replicas to confirm, got {actual}");
+    ensure!(
+        !results.contains(&Confirmation::Replica),
+        "a witness may still have the freeze, and freeze its replicas again: repeat the command once it answers"
+    );
     Ok(())
 }
 
@@ -124,7 +159,7 @@ impl Replica {
     fn read(config_path: &Path, request: OwnerRequest) -> Result<Self> {
         let fields = ConfigFields::read_valid_statements(config_path)?;
         let (role_field, roles) = match request {
-            OwnerRequest::Freeze => ("key", "a signer"),
+            OwnerRequest::Freeze | OwnerRequest::Unfreeze => ("key", "a signer"),
             _ => ("enrollments", "a signer or a group"),
         };
         let has_role = fields.get::<serde::de::IgnoredAny>(role_field).is_some();
@@ -145,69 +180,82 @@ impl Replica {
     fn is_marker_updated(&self) -> bool {
         let marker = self.request.get_marker(&self.config_path);
         match self.request {
-            OwnerRequest::Uncordon => !marker.is_set(),
+            OwnerRequest::Uncordon | OwnerRequest::Unfreeze => !marker.is_set(),
             _ => std::fs::read(marker.path()).is_ok_and(|text| Some(text) != self.initial_marker),
         }
     }
 
-    /// Sends the request to the configuration's `listen` address, and returns whether its replica
-    /// confirmed. If not, records the request for that replica's next start or reload.
-    async fn apply_locally(&self) -> bool {
+    /// Sends the request to the configuration's `listen` address. Unless its replica confirms, records the
+    /// request for that replica's next start or reload. An `unfreeze` needs the running replica.
+    async fn apply_locally(&self) -> Confirmation {
+        let (marker, config_path) =
+            (self.request.get_marker(&self.config_path), self.config_path.display());
+        let is_unfreeze = self.request == OwnerRequest::Unfreeze;
+        if is_unfreeze && let Err(error) = marker.record_request(self.request) {
+            eprintln!("{config_path}: {}", error.root_cause());
+            return Confirmation::None;
+        }
         if let Some(address) = self.get_address()
-            && self.send_request(&address).await
+            && let result @ (Confirmation::Replica | Confirmation::Complete) =
+                self.send_request(&address).await
             && self.is_marker_updated()
         {
-            return true;
+            return result;
         }
-        let config_path = self.config_path.display();
-        match self.request.get_marker(&self.config_path).record_request(self.request) {
-            Ok(()) => eprintln!("{config_path}: recorded for the next start or SIGHUP"),
-            Err(error) => eprintln!("{config_path}: {}", error.root_cause()),
-        }
-        false
+        let result = if is_unfreeze {
+            self.withdraw_unfreeze()
+        } else {
+            let result = marker.record_request(self.request);
+            result.inspect(|()| eprintln!("{config_path}: recorded for the next start or SIGHUP"))
+        };
+        result.unwrap_or_else(|error| eprintln!("{config_path}: {}", error.root_cause()));
+        Confirmation::None
     }
 
-    /// Prints the result, and returns whether the replica at `address` confirmed.
-    async fn send_request(&self, address: &str) -> bool {
+    fn withdraw_unfreeze(&self) -> Result<()> {
+        let marker = self.request.get_marker(&self.config_path);
+        match &self.initial_marker {
+            _ if !marker.has_cause(self.request.as_str()) => Ok(()),
+            Some(text) => Ok(files::replace_public_file(marker.path(), text)?),
+            None => marker.remove_file(),
+        }
+    }
+
+    /// Sends the request to the replica at `address`, and prints the result.
+    async fn send_request(&self, address: &str) -> Confirmation {
         let result = tokio::time::timeout(REPLY_TIMEOUT, self.exchange_frames(address)).await;
         let result = result.with_context(|| format!("no reply within {REPLY_TIMEOUT:?}")).flatten();
-        let state = match self.request {
-            OwnerRequest::Freeze => "frozen",
-            OwnerRequest::Cordon => "cordoned",
-            OwnerRequest::Uncordon => "uncordoned",
+        if let Err(error) = result {
+            eprintln!("{address}: {error:#}");
+            return Confirmation::None;
+        }
+        let (state, query) = match self.request {
+            OwnerRequest::Freeze => ("frozen", Some(FREEZE_QUERY)),
+            OwnerRequest::Unfreeze => ("unfrozen", Some(UNFREEZE_QUERY)),
+            OwnerRequest::Cordon => ("cordoned", None),
+            OwnerRequest::Uncordon => ("uncordoned", None),
         };
-        match &result {
-            Ok(()) => _ = writeln!(std::io::stdout(), "{address}: {state}"),
-            Err(error) => eprintln!("{address}: {error:#}"),
-        }
-        if result.is_ok()
-            && self.request == OwnerRequest::Freeze
-            && let Some(names) = self.wait_for_witnesses(address).await
+        _ = writeln!(std::io::stdout(), "{address}: {state}");
+        if let Some(query) = query
+            && let Some(names) = self.wait_for_witnesses(address, query).await
         {
-            eprintln!(
-                "{address}: not saved by the witnesses {names}, so restoring a snapshot of this replica may lift \
-                 the freeze"
-            );
+            eprintln!("{address}: not saved by the witnesses {names}");
+            return Confirmation::Replica;
         }
-        result.is_ok()
+        Confirmation::Complete
     }
 
-    /// Returns the witnesses that have not saved the settings of the replica at `address` in time. A release that
-    /// does not know the query names none.
-    async fn wait_for_witnesses(&self, address: &str) -> Option<String> {
+    /// Repeats `query` until the replica at `address` names no witness. Returns its last answer after a timeout.
+    async fn wait_for_witnesses(&self, address: &str, query: &'static str) -> Option<String> {
         let mut names = Some("(no reply)".to_owned());
         let poll_replica = async {
             let delays = stream::repeat(RECORD_QUERY_INTERVAL).then(tokio::time::sleep);
-            let mut replies = self.open_link(address, RECORD_QUERY, delays).await.ok()?;
-            loop {
-                let records = replies.message().await.ok()??.records;
-                let reply = records.escape_ascii().to_string();
-                let pending_names = reply.strip_prefix(PENDING_PREFIX);
-                names = pending_names.or(reply.strip_prefix(UNSAVED_PREFIX)).map(str::to_owned);
-                if pending_names.is_none() {
-                    return Some(());
-                }
+            let mut replies = self.open_link(address, query, delays).await.ok()?;
+            while names.is_some() {
+                let reply = replies.message().await.ok()??.records.escape_ascii().to_string();
+                names = (reply != query).then(|| reply.trim_start_matches(PENDING_PREFIX).into());
             }
+            Some(())
         };
         _ = tokio::time::timeout(RECORD_TIMEOUT, poll_replica).await;
         names

@@ -1,10 +1,11 @@
 //! `nestsig signer`.
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use nestsig_config::{PolicyConfig, SignerConfig, ValidSettings};
 use nestsig_host::audit_log::AuditLog;
 use nestsig_host::owner::{Cordon, MarkerFile, OwnerRequest, handle_owner_frame};
@@ -13,27 +14,32 @@ use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
 };
 use nestsig_host::settings::{
-    build_access_policy, describe_installation, generate_seed, load_credentials, read_host_id,
+    build_access_policy, describe_installation, describe_replica, generate_seed, load_credentials,
+    read_host_id,
 };
 use nestsig_host::{EnrollmentFile, load_enrollments};
 use nestsig_musig::PublicKey;
 use nestsig_node::enrollment::Enrollments;
 use nestsig_node::parents::ParentLimits;
 use nestsig_node::signer::{
-    Policy, ReplicaProcess, SettingsDigest, Signer, SignerEffect, SignerSettings, SigningKey,
+    Policy, ReplicaState, Signer, SignerEffect, SignerSettings, SigningKey, StateChange,
     WitnessAddress,
 };
+use nestsig_node::witness::LegacyDigest;
 use nestsig_runtime::process::{Signals, disable_core_dumps};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions, OwnerIdentity};
-use nestsig_tls::{Credentials, SnapshotGuard};
+use nestsig_tls::Credentials;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
 use crate::approver::Approver;
 use crate::audit::AuditLine;
 use crate::key::load_key;
-use crate::owner::{RECORD_QUERY, answer_record_query};
-use crate::start_file::create_process;
+use crate::owner::answer_record_query;
+use crate::version_file::VersionFile;
+
+/// The word in the file `frozen` of a replica that stops only itself.
+const OUTDATED_CAUSE: &str = "outdated";
 
 pub(crate) fn run(config_path: PathBuf) -> Result<()> {
     disable_core_dumps()?;
@@ -44,9 +50,9 @@ pub(crate) fn run(config_path: PathBuf) -> Result<()> {
 struct SignerHost {
     initial: SignerConfig,
     config_path: PathBuf,
-    process: ReplicaProcess,
-    /// The hash of the files as of the last reload.
-    files_digest: Mutex<SettingsDigest>,
+    version_file: VersionFile,
+    /// The hash of the permissions in the configuration that applies.
+    config_digest: Mutex<[u8; 32]>,
     credentials: Credentials,
     key_files: [FixedFile; 2],
     public_key: PublicKey,
@@ -76,8 +82,9 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         freeze_file: OwnerRequest::Freeze.get_marker(&config_path),
         cordon: Cordon::new(&config_path, config.cordoned),
         key_files: [&config.key.file, config.key.protection.get_path()].map(FixedFile::new),
-        files_digest: hash_files(&config_path, &config).into(),
-        process: create_process(&config_path, config.listen)?,
+        config_digest: hash_permissions(&config).into(),
+        // On an overlay file system, this first write changes what `describe_replica` returns.
+        version_file: VersionFile::open(&config_path),
         credentials: credentials.clone(),
         config_path: config_path.clone(),
         initial: config,
@@ -96,10 +103,9 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         effect_host.start_effect(effect, handle);
     })?;
     handle.serve_owner(move |signer, now, frame| {
-        if frame == RECORD_QUERY.as_bytes() {
-            return answer_record_query(signer);
-        }
-        handle_owner_frame(frame, |request| owner_host.apply_request(signer, now, request))
+        answer_record_query(signer, frame).unwrap_or_else(|| {
+            handle_owner_frame(frame, |request| owner_host.apply_request(signer, now, request))
+        })
     });
     let approval_handle = handle.clone();
     // The key that gave an earlier approval may be the revoked one.
@@ -147,6 +153,14 @@ impl SignerHost {
             host_id: (!config.node.test_cluster).then(read_host_id).transpose()?,
         };
         let mut signer = Signer::new(settings, key, &*generate_seed()?)?;
+        let replica = ReplicaState {
+            id: Sha256::digest(describe_replica(&self.config_path, config.listen)).into(),
+            settings: self.version_file.read_version().unwrap_or_default(),
+            is_outdated: self.freeze_file.has_cause(OUTDATED_CAUSE),
+            legacy_freeze: self.compute_legacy_freeze(),
+        };
+        signer.load_replica(Instant::now(), replica);
+        self.synchronize_freeze_file(&mut signer);
         signer.set_cordoned(Instant::now(), self.cordon.is_set());
         self.record_settings(&mut signer);
         if self.audit_log.is_some() {
@@ -158,11 +172,7 @@ impl SignerHost {
     fn start_effect(&self, effect: SignerEffect, handle: &Handle<Signer>) {
         match effect {
             SignerEffect::Approve(request) => self.approver.request_approval(request, handle),
-            SignerEffect::RecordFreeze => {
-                if let Err(error) = self.freeze_file.record_request(OwnerRequest::Freeze) {
-                    tracing::error!(error = format!("{error:#}"), "cannot record the freeze");
-                }
-            }
+            SignerEffect::SaveState(change) => self.save_state(change),
             SignerEffect::WriteAuditLog(entries) => {
                 let audit_log = self.audit_log.as_ref().expect("the audit log was enabled");
                 let handle = handle.clone();
@@ -178,6 +188,60 @@ impl SignerHost {
         }
     }
 
+    fn save_state(&self, change: StateChange) {
+        let freeze = OwnerRequest::Freeze.as_str();
+        let cause = match change {
+            StateChange::Settings(version) => return self.version_file.write_version(version),
+            StateChange::Frozen => {
+                tracing::error!("this signer is frozen until `nestsig unfreeze`");
+                freeze
+            }
+            StateChange::Outdated => {
+                tracing::error!(
+                    "this replica was rolled back, and a witness has later settings: bring its files up to date, \
+                     send SIGHUP, and run `nestsig unfreeze`"
+                );
+                if self.has_freeze_file() { freeze } else { OUTDATED_CAUSE }
+            }
+        };
+        if let Err(error) = self.freeze_file.write_cause(cause) {
+            tracing::error!(error = format!("{error:#}"), "cannot record the freeze");
+        }
+    }
+
+    fn has_freeze_file(&self) -> bool {
+        self.freeze_file.is_set() && !self.freeze_file.has_cause(OUTDATED_CAUSE)
+    }
+
+    /// Freezes the signer if the file is new, and writes it again if it has disappeared.
+    fn synchronize_freeze_file(&self, signer: &mut Signer) {
+        match signer.get_stop_cause() {
+            Some(cause) if !self.freeze_file.is_set() => self.save_state(cause),
+            None if self.freeze_file.is_set() => freeze_signer(signer),
+            // A file that could not be written is no request of the owner.
+            Some(StateChange::Outdated)
+                if self.has_freeze_file() && self.freeze_file.path().is_file() =>
+            {
+                freeze_signer(signer)
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns what 21bc6881 recorded for a frozen replica with the current files, less the line that the
+    /// upgrade adds in a test cluster.
+    fn compute_legacy_freeze(&self) -> LegacyDigest {
+        let [config, enrollments] = [&self.config_path, &self.initial.enrollments]
+            .map(|path| std::fs::read_to_string(path).unwrap_or_default());
+        let digests =
+            [config.replace("test_cluster = true\n", ""), enrollments].map(Sha256::digest);
+        let files_digest = digests.iter().fold(Sha256::new(), Digest::chain_update).finalize();
+        let hasher =
+            Sha256::new_with_prefix(files_digest).chain_update(self.credentials.hash_authorities());
+        let digest = hasher.chain_update([1]).finalize();
+        std::array::from_fn(|index| digest[index])
+    }
+
     /// This blocks the signer's thread, so no reload can read a marker file in between.
     fn apply_request(
         &self,
@@ -185,13 +249,31 @@ impl SignerHost {
         now: Instant,
         request: OwnerRequest,
     ) -> Result<()> {
-        if request == OwnerRequest::Freeze {
-            self.set_policy(signer, Policy { is_frozen: true, ..signer.policy().clone() });
-            return self.freeze_file.record_request(request);
+        match request {
+            OwnerRequest::Freeze => {
+                freeze_signer(signer);
+                self.freeze_file.record_request(request)
+            }
+            OwnerRequest::Unfreeze => {
+                ensure!(
+                    self.freeze_file.has_cause(request.as_str()),
+                    "expected the request in {} too: run `nestsig unfreeze` on the machine of this replica",
+                    self.freeze_file.path().display()
+                );
+                self.freeze_file.remove_file()?;
+                signer.unfreeze(now);
+                ensure!(
+                    !signer.policy().is_frozen,
+                    "the policy has `frozen = true`; remove it and send SIGHUP"
+                );
+                Ok(())
+            }
+            OwnerRequest::Cordon | OwnerRequest::Uncordon => {
+                let result = self.cordon.record_request(request);
+                signer.set_cordoned(now, self.cordon.is_set());
+                result
+            }
         }
-        let result = self.cordon.record_request(request);
-        signer.set_cordoned(now, self.cordon.is_set());
-        result
     }
 
     fn apply_policy(&self, signer: &mut Signer, config: &PolicyConfig) {
@@ -206,15 +288,16 @@ impl SignerHost {
             tracing::warn!("this replica is frozen; `nestsig freeze` stops all replicas");
         }
         signer.set_policy(Instant::now(), policy);
+        self.synchronize_freeze_file(signer);
         self.record_settings(signer);
     }
 
     fn record_settings(&self, signer: &mut Signer) {
-        let hasher = Sha256::new_with_prefix(*self.files_digest.lock());
-        let hasher = hasher.chain_update(self.credentials.hash_authorities());
-        let digest = hasher.chain_update([signer.policy().is_frozen.into()]).finalize();
-        signer.set_settings_digest(self.process, digest.into());
-        signer.set_restore_count(SnapshotGuard::get_instance().get_restore_count());
+        let hasher = Sha256::new_with_prefix(*self.config_digest.lock())
+            .chain_update(self.credentials.hash_authorities())
+            .chain_update(signer.enrollments().compute_digest())
+            .chain_update(format!("{:?}", signer.policy()));
+        signer.set_settings_digest(hasher.finalize().into());
     }
 
     fn convert_policy(&self, config: &PolicyConfig) -> Policy {
@@ -228,7 +311,7 @@ impl SignerHost {
                 .as_ref()
                 .map(|ranges| ranges.iter().map(|range| range.first..=range.last).collect()),
             max_signatures_per_second: config.max_signatures_per_second,
-            is_frozen: config.frozen || self.freeze_file.is_set(),
+            is_frozen: config.frozen,
             approver_timeout: config.get_approver_timeout(),
         }
     }
@@ -260,8 +343,8 @@ impl NodeHost for SignerHost {
         if reserved_quota > self.reserved_quota {
             tracing::warn!(reserved_quota, "the larger quota of reserved nonces needs a restart");
         }
-        *self.files_digest.lock() = hash_files(&self.config_path, &config);
         Ok(Box::new(move |signer| {
+            *self.config_digest.lock() = hash_permissions(&config);
             self.enrollment_file.set_enrollments(enrollments.clone());
             signer.set_enrollments(enrollments, config.parents.len());
             self.apply_policy(signer, &config.policy);
@@ -278,14 +361,15 @@ impl NodeHost for SignerHost {
     /// A removed witness only loses its pin: a failed reload must not erase reservations.
     fn prepare_restriction(
         self: Arc<Self>,
-        config: SignerConfig,
+        mut config: SignerConfig,
         settings: &mut ValidSettings,
     ) -> Restriction<Signer> {
         let enrollments =
             self.enrollment_file.read_restrictions(settings, &config.enrollments, &config.parents);
         let new_policy = settings.get_policy();
-        *self.files_digest.lock() = hash_files(&self.config_path, &config);
+        config.tls.revoked_keys.extend(settings.list_revoked_keys());
         Box::new(move |signer| {
+            *self.config_digest.lock() = hash_permissions(&config);
             enrollments.as_ref().inspect(|enrollments| signer.restrict_enrollments(enrollments));
             if new_policy.as_ref().is_some_and(|policy| self.approver.add_policy(policy)) {
                 signer.invalidate_approvals();
@@ -304,11 +388,20 @@ impl NodeHost for SignerHost {
     }
 }
 
-/// Hashes the files that a reload reads to decide what a signer permits. An unreadable one counts as empty.
-fn hash_files(config_path: &Path, config: &SignerConfig) -> SettingsDigest {
-    let digests = [config_path, &config.enrollments]
-        .map(|path| Sha256::digest(std::fs::read(path).unwrap_or_default()));
-    digests.iter().fold(Sha256::new(), Digest::chain_update).finalize().into()
+fn freeze_signer(signer: &mut Signer) {
+    // The start has shown that the generator works, and nothing may prevent a freeze.
+    let seed = generate_seed().unwrap_or_default();
+    let id = Sha256::new_with_prefix(*seed).chain_update(format!("{:?}", SystemTime::now()));
+    tracing::warn!("this signer is frozen until `nestsig unfreeze`");
+    signer.freeze(Instant::now(), id.finalize().into());
+}
+
+/// Hashes the values that were parsed, because the file may have changed since.
+fn hash_permissions(config: &SignerConfig) -> [u8; 32] {
+    let SignerConfig { policy, parents, tls, witnesses, .. } = config;
+    let pins = BTreeSet::from_iter(witnesses.iter().map(|witness| witness.pin));
+    let revoked_keys = BTreeSet::from_iter(&tls.revoked_keys);
+    Sha256::digest(format!("{policy:?} {parents:?} {revoked_keys:?} {pins:?}")).into()
 }
 
 fn convert_witnesses(config: &SignerConfig) -> Vec<WitnessAddress> {

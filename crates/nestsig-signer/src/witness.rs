@@ -16,7 +16,7 @@ use nestsig_host::reload::{
 use nestsig_host::settings::{build_access_policy, generate_seed, load_credentials, read_host_id};
 
 use crate::checkpoint_saver::CheckpointSaver;
-use crate::register_file::RegisterFile;
+use crate::record_file::RecordFile;
 use crate::witness_router::WitnessRouter;
 
 pub(super) fn run(config_path: PathBuf) -> Result<()> {
@@ -37,7 +37,7 @@ fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<
     };
     let mut witness = Witness::new(*generate_seed()?);
     witness.set_host_id(read_host_id()?);
-    let register_file = RegisterFile::load(&mut witness, &config_path);
+    let record_file = RecordFile::load(&mut witness, &config_path, !initial.signers.is_empty())?;
     let saver = CheckpointSaver::new(initial.get_checkpoint_path(&config_path));
     let host = Arc::new(WitnessHost { initial: initial.clone(), saver });
     let mut router = WitnessRouter::new(witness);
@@ -46,7 +46,12 @@ fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<
     let handle = thread.spawn_node(router, options, move |state, handle| {
         effect_host.saver.start_save(state, handle);
     })?;
-    tokio::spawn(register_file.save_changes(handle.clone()));
+    let save_handle = handle.clone();
+    tokio::spawn(record_file.save_changes(move |change_count| {
+        save_handle.apply_update(Box::new(move |router, now| {
+            router.get_signer_witness().finish_save(now, change_count)
+        }))
+    }));
     Ok(RunningNode::new(handle, host, config_path, initial))
 }
 

@@ -16,7 +16,7 @@ from support.bench import finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
-from support.processes import read_metric, reload_process, restart_with_log, stop_process
+from support.processes import read_metric, restart_with_log, stop_process
 
 pytestmark = pytest.mark.under_load
 
@@ -34,8 +34,7 @@ def test_audit_line_for_withheld_signature():
             time.sleep(0.1)
             require(run_command("freeze", "--config", config_path)[0] == 0, "freeze failed")
             freeze_count += 1
-            config_path.with_name("frozen").unlink()
-            reload_process(signer)
+            require(run_command("unfreeze", "--config", config_path)[0] == 0, "unfreeze failed")
         finish_bench(bench)
         time.sleep(1)
         decisions = {

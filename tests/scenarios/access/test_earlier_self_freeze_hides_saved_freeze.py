@@ -13,7 +13,7 @@ from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.processes import read_metric, reload_process
+from support.processes import read_metric
 from support.snapshots import WRITE_COUNT, Snapshot
 
 
@@ -41,8 +41,8 @@ def test_earlier_self_freeze_hides_saved_freeze():
         cluster.kill_process(second)
         restore_signer()
         require(wait_until(snapshot.is_frozen, 20), "the first copy does not freeze itself")
-        marker_path.unlink()
-        require(reload_process(signer) and can_sign(cluster, 20), "the signer does not resume")
+        snapshot.run_unfreeze()
+        require(can_sign(cluster, 20), "the signer does not resume")
 
         if IS_CONTROL:
             restart_second_witness()

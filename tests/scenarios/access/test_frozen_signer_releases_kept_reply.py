@@ -6,7 +6,6 @@ signature until they resume. With `--control`, the signers are frozen before the
 """
 
 import threading
-from pathlib import Path
 
 from support.api import describe_answer, send_long_request
 from support.approvers import start_approver
@@ -17,7 +16,7 @@ from support.commands import run_setup_command
 from support.concurrency import start_thread, wait_until
 from support.config import get_config_path
 from support.link_proxy import LinkProxy
-from support.processes import get_process, read_metric, reload_process, restart_and_wait, set_policy
+from support.processes import get_process, read_metric, restart_and_wait, set_policy
 
 PATH = "/v1/counterparty-sessions/s"
 
@@ -69,8 +68,7 @@ def test_frozen_signer_releases_kept_reply() -> None:
             return
 
         for signer in signers:
-            Path(get_config_path(signer)).with_name("frozen").unlink()
-            require(reload_process(signer), f"the reload of {signer['name']} failed")
+            run_setup_command("unfreeze", "--config", get_config_path(signer))
         answer = describe_answer(complete_session(cluster, "s", body))
         server.stop(0)
     check_promise(answer == "signed", f"the freeze has discarded the kept replies: {answer=}")

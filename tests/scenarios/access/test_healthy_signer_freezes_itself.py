@@ -14,7 +14,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.concurrency import wait_until
-from support.config import append_text, get_config_path
+from support.config import get_config_path, replace_text
 from support.processes import (
     get_process,
     is_ready,
@@ -27,6 +27,7 @@ from support.processes import (
 )
 
 WRITE_COUNT = "nestsig_signer_witness_settings_writes_total.*"
+POLICY_EDIT = ('kind = "allow-all"', 'kind = "rules"\ntrees = ["t"]')
 
 
 def wait_for_writes(signer, expected):
@@ -51,14 +52,14 @@ def test_predecessor_with_later_clock_freezes_signer():
             wait_until(lambda: read_metric(signer, ".*_witness_settings_saved{") == 2, 15),
             "the witnesses have not saved the settings",
         )
-        paths = [get_config_path(witness).with_suffix(".registers") for witness in witnesses]
+        paths = [get_config_path(witness).with_suffix(".signers") for witness in witnesses]
         old_files = [path.read_text() for path in paths]
         cluster.kill_process(signer)
         for witness, path in zip(witnesses, paths, strict=True):
             cluster.kill_process(witness)
-            path.unlink()
+            path.write_text("{}")
             cluster.restart_process(witness)
-        append_text(get_config_path(signer), "# other settings\n")
+        replace_text(get_config_path(signer), *POLICY_EDIT)
         cluster.restart_process(signer)
         wait_for_writes(signer, 2)
 
@@ -96,7 +97,7 @@ def test_replicas_with_equal_names_freeze_each_other():
             require(name in command, "the command has another configuration path")
             replica["pid"] = cluster.spawn(command, cwd=directory).pid
             wait_for_writes(replica, 2)
-        append_text(second["config_path"], "# other settings\n")
+        replace_text(second["config_path"], *POLICY_EDIT)
         require(reload_process(second), "the reload failed")
         wait_for_writes(second, 4)
         stop_process(second)
@@ -110,6 +111,6 @@ def test_replicas_with_equal_names_freeze_each_other():
         )
         for witness in witnesses:
             os.kill(witness["pid"], signal.SIGCONT)
-        # A witness reports the register before the incarnation, which readiness needs.
+        # A witness reports its record before the incarnation, which readiness needs.
         require(wait_until(lambda: is_ready(first), 20), "the replica does not reconnect")
         check_promise(not read_metric(first, "nestsig_signer_frozen"), "the replica froze itself")

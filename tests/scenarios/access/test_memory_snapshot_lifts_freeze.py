@@ -67,6 +67,6 @@ def test_memory_snapshot_lifts_freeze(disk, restriction):
             os.kill(signer["pid"], signal.SIGRTMIN + 2)
         check_promise(not can_sign(cluster, 12), "the restricted signer signs again")
 
-        config_path.with_name("frozen").unlink(missing_ok=True)
         require(reload_config(signer, old_config), "the configuration is invalid")
+        run_setup_command("unfreeze", "--config", config_path)
         check_promise(can_sign(cluster, 12), "the owner cannot resume the signer")

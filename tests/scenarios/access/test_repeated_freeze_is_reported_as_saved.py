@@ -13,7 +13,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address, replace_text
-from support.processes import get_process, is_ready, read_metric, reload_process
+from support.processes import get_process, is_ready, read_metric
 from support.snapshots import UNSAVED_WARNING, Snapshot
 from support.tcp_proxy import TcpProxy, parse_port
 
@@ -35,8 +35,7 @@ def test_repeated_freeze_is_reported_as_saved():
             wait_until(lambda: not read_metric(signer, "nestsig_signer_witness_connected"), 15),
             "the links to the witnesses stay open",
         )
-        marker_path.unlink(missing_ok=True)
-        require(reload_process(signer), "the reload failed")
+        snapshot.run_unfreeze()
         snapshot.copy_memory()
         check_promise(
             UNSAVED_WARNING in snapshot.run_freeze(), "`freeze` names no unreachable witness"

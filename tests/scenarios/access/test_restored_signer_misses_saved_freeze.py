@@ -11,6 +11,8 @@ from support.config import get_config_path
 from support.processes import read_metric, restart_and_wait, suspend_process
 from support.snapshots import UNSAVED_WARNING, Snapshot
 
+SAVED_GAUGE = "nestsig_signer_witness_settings_saved"
+
 
 def test_open_witness_link_hides_later_freeze():
     """The machine is restored at once, so the witnesses may still have the copy's links."""
@@ -37,15 +39,15 @@ def test_second_restore_lifts_freeze():
 
 
 def test_freeze_hides_witness_that_lacks_it():
-    """One witness is paused, and the other cannot write its file. Neither stops the command."""
+    """One witness is paused, and the other cannot write its file. `freeze` names both."""
     with create_two_signer_cluster() as cluster:
         snapshot = Snapshot(cluster, "memory_snapshot")
         paused, unwritable = cluster.find_processes("witness")
-        path = get_config_path(unwritable).with_suffix(".registers")
-        cluster.kill_process(unwritable)
-        path.unlink(missing_ok=True)
+        path = get_config_path(unwritable).with_suffix(".signers")
+        restart_and_wait(cluster, unwritable)
+        require(wait_until(lambda: read_metric(snapshot.signer, SAVED_GAUGE) == 2, 15), "not saved")
+        path.unlink()
         path.mkdir()
-        cluster.restart_process(unwritable)
         suspend_process(paused)
         check_promise(can_sign(cluster, 20), "a witness without its file releases no signature")
 

@@ -14,10 +14,10 @@ from pathlib import Path
 from support.api import can_sign, describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.commands import compile_preload, run_setup_command
+from support.commands import compile_preload, run_command, run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path
-from support.processes import get_process, reload_process, restart_with
+from support.processes import get_process, restart_with
 
 
 def test_returning_witness_freezes_resumed_signer():
@@ -48,8 +48,8 @@ def test_returning_witness_freezes_resumed_signer():
         require(wait_until(marker_path.exists, 10), "the signer does not freeze itself")
         time.sleep(2)
 
-        marker_path.unlink()
-        require(reload_process(signer) and can_sign(cluster, 10), "the signer does not resume")
+        run_command("unfreeze", "--config", get_config_path(signer))
+        require(can_sign(cluster, 10), "the signer does not resume")
         os.kill(witness["pid"], signal.SIGCONT)
         wait_until(marker_path.exists, 5)
         outcome = describe_answer(cluster.sign("payment", "t", b"pay alice"))

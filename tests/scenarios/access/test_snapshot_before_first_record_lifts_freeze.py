@@ -1,5 +1,5 @@
-"""Fault: a signer's memory and disk are saved while its witnesses are down, or still run 8f30687.
-The witnesses then start on the current release, and record a freeze. The snapshot is restored.
+"""Fault: a signer's memory and disk are saved while its witnesses are down.
+The witnesses then start, and record a freeze. The snapshot is restored.
 
 Expected (docs/security.md, Snapshots): the copy freezes itself before a witness that has recorded
 the freeze releases a signature. With `--control`, the witnesses start before the snapshot.
@@ -14,49 +14,46 @@ from pathlib import Path
 import pytest
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.commands import BINARY, compile_preload, find_release, run_setup_command
+from support.commands import compile_preload, run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path
 from support.processes import get_process, read_metric, restart_and_wait, restart_with
 
 WRITE_COUNT = "nestsig_signer_witness_settings_writes_total.*"
-needs_release = pytest.mark.skipif(not find_release("8f30687"), reason="needs an earlier release")
 
 
 @pytest.mark.parametrize(
-    ("witness_state", "library", "has_crashed"),
+    ("library", "has_crashed"),
     [
-        ("down", "memory_snapshot", False),
-        ("down", "memory_snapshot", True),
-        ("down", "machine_snapshot", False),
-        pytest.param("8f30687", "memory_snapshot", False, marks=needs_release),
+        ("memory_snapshot", False),
+        ("memory_snapshot", True),
+        ("machine_snapshot", False),
     ],
 )
-def test_snapshot_before_first_record_lifts_freeze(witness_state, library, has_crashed):
-    check_freeze_lasts(witness_state, library, has_crashed)
+def test_snapshot_before_first_record_lifts_freeze(library, has_crashed):
+    check_freeze_lasts(library, has_crashed)
 
 
 def test_machine_snapshot_before_first_record_lifts_later_process_freeze():
     """The copy keeps its process ID and clocks, and must tell a successor from a predecessor."""
-    check_freeze_lasts("down", "machine_snapshot", has_crashed=True)
+    check_freeze_lasts("machine_snapshot", has_crashed=True)
 
 
-@known_issue
 def test_unsaved_start_time_lifts_later_process_freeze():
-    """No process can write `config.started`, so the copy takes its successor for a predecessor."""
-    check_freeze_lasts("down", "machine_snapshot", has_crashed=True, saves_start_time=False)
+    """No process can write `config.version`, so nothing orders the copy and its successor."""
+    check_freeze_lasts("machine_snapshot", has_crashed=True, saves_start_time=False)
 
 
-def check_freeze_lasts(witness_state, library, has_crashed, saves_start_time=True):
+def check_freeze_lasts(library, has_crashed, saves_start_time=True):
     with create_two_signer_cluster() as cluster:
         signer, witnesses = get_process(cluster, "a"), cluster.find_processes("witness")
         pid_path = Path(cluster.directory.name) / "snapshot.pid"
         marker_path = get_config_path(signer).with_name("frozen")
         if not saves_start_time:
-            marker_path.with_name("config.started").unlink()
-            marker_path.with_name("config.started").mkdir()
+            marker_path.with_name("config.version").unlink()
+            marker_path.with_name("config.version").mkdir()
 
         def wait_for_writes(count_per_witness):
             expected = count_per_witness * len(witnesses)
@@ -71,38 +68,29 @@ def check_freeze_lasts(witness_state, library, has_crashed, saves_start_time=Tru
             except OSError:
                 return False
 
-        def start_current_witnesses():
+        def start_witnesses():
             for witness in witnesses:
-                if witness["pid"]:
-                    cluster.kill_process(witness)
-                witness["command"][0] = BINARY
                 cluster.restart_process(witness)
             cluster.wait_until_signing("t", 20)
             wait_for_writes(1)
 
         for witness in witnesses:
-            if witness_state == "down":
-                cluster.kill_process(witness)
-            else:
-                witness["command"][0] = find_release("8f30687")
-                restart_and_wait(cluster, witness)
+            cluster.kill_process(witness)
         environment = {
             "LD_PRELOAD": str(compile_preload(library)),
             "WORKLOAD_SNAPSHOT_PID": str(pid_path),
         }
         restart_with(cluster, signer, subprocess.DEVNULL, environment=environment)
         require(wait_until(is_serving_metrics, 15), "the signer does not start")
-        if witness_state != "down":
-            cluster.wait_until_signing("t", 20)
         if IS_CONTROL:
-            start_current_witnesses()
+            start_witnesses()
         os.kill(signer["pid"], signal.SIGRTMIN + 1)
         require(
             wait_until(lambda: pid_path.exists() and pid_path.stat().st_size, 10),
             "no snapshot was taken",
         )
         if not IS_CONTROL:
-            start_current_witnesses()
+            start_witnesses()
         if has_crashed:
             restart_and_wait(cluster, signer)
             wait_for_writes(1)

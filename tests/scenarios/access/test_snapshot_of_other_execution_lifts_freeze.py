@@ -14,7 +14,7 @@ from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.processes import read_metric, reload_process
+from support.processes import read_metric
 from support.snapshots import Snapshot
 
 SAVED_GAUGE = "nestsig_signer_witness_settings_saved.*"
@@ -34,8 +34,8 @@ def test_snapshot_of_other_execution_lifts_freeze(library):
 
         if not IS_CONTROL:
             snapshot.freeze_signer()
-            marker_path.unlink()
-            require(reload_process(signer) and can_sign(cluster, 20), "the signer does not resume")
+            snapshot.run_unfreeze()
+            require(can_sign(cluster, 20), "the signer does not resume")
             require(
                 wait_until(lambda: read_metric(signer, SAVED_GAUGE) == 2, 20),
                 "the witnesses do not save the resumption",

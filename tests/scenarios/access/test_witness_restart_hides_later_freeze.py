@@ -1,5 +1,4 @@
-"""Fault: a signer's memory and disk are saved, its witnesses restart, and then it is frozen. The
-witnesses record the freeze under a new token, which the restored copy does not know.
+"""Fault: a signer's memory and disk are saved, its witnesses restart, and then it is frozen.
 
 Expected: the copy, which has another process ID, freezes itself.
 With `--control`, the witnesses restart before the snapshot.

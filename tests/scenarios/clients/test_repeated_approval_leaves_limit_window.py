@@ -17,7 +17,6 @@ from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
 from support.config import get_config_path
-from support.processes import reload_process
 from support.psbt import build_version_0, encode_output, generate_outpoint, sign_psbt
 
 LIMIT_SAT = 50_000
@@ -84,8 +83,8 @@ def test_repeated_approval_leaves_limit_window():
             )
             require(not sign_spend(first_outpoint)[0], "a frozen signer signed")
             time.sleep(0.5)
-            (Path(signer_b["data_dir"]) / "frozen").unlink()
-            reload_process(signer_b)
+            status, output = run_command("unfreeze", "--config", get_config_path(signer_b))
+            require(status == 0, output)
         set_clock(23)
         signed, error = sign_spend(first_outpoint)
         require(signed, f"the first transaction is refused at hour 23: {error}")

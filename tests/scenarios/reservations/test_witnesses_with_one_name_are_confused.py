@@ -17,7 +17,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import complete_session, create_completion, reserve_nonce
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
-from support.config import append_text, get_config_path, get_listen_address, replace_text
+from support.config import get_config_path, get_listen_address, replace_text
 from support.identities import issue_certificate
 from support.processes import (
     get_process,
@@ -56,7 +56,7 @@ def test_witnesses_with_one_name_are_confused(reload_count):
         cluster.kill_process(first)
         cluster.wait_until_signing("t")
         for index in range(reload_count):
-            append_text(config_path, "\n# A comment\n")
+            replace_text(config_path, "parents = [", f'parents = ["unused-{index}", ')
             require(reload_process(signer), "the reload failed")
             wait_for_writes(3 + index)
         body = create_completion(reserve_nonce(cluster, "n"), "n")

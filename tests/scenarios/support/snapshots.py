@@ -26,7 +26,7 @@ UNSAVED_WARNING = "not saved by the witnesses"
 class Snapshot:
     """The memory and files of the signer `a`."""
 
-    def __init__(self, cluster, library):
+    def __init__(self, cluster, library, run_during_start=lambda: None):
         self.cluster, self.signer = cluster, get_process(cluster, "a")
         self.config_path = get_config_path(self.signer)
         self.pid_path = Path(cluster.directory.name) / "snapshot.pid"
@@ -35,8 +35,9 @@ class Snapshot:
             "WORKLOAD_SNAPSHOT_PID": str(self.pid_path),
         }
         restart_with(cluster, self.signer, subprocess.DEVNULL, environment=environment)
+        run_during_start()
         cluster.wait_until_signing("t")
-        paths = [self.config_path.with_name(name) for name in ("ca.crt", "config.started")]
+        paths = [self.config_path.with_name(name) for name in ("ca.crt", "config.version")]
         self.files = {
             path: path.read_text() for path in [self.config_path, *paths] if path.exists()
         }
@@ -65,17 +66,24 @@ class Snapshot:
             restart_and_wait(self.cluster, witness)
 
     def run_freeze(self):
-        """Return the output of one `freeze` command."""
+        """Return the output of one `freeze` command, which fails exactly if it names a witness."""
         status, output = run_command("freeze", "--config", self.config_path)
-        require(status == 0, f"freeze exited with {status}: {output}")
+        check_promise(
+            (status != 0) == (UNSAVED_WARNING in output), f"freeze exited with {status}: {output}"
+        )
         return output
 
     def freeze_signer(self):
-        """Return as soon as the command reports no witness that lacks the freeze."""
+        """Return as soon as the command succeeds."""
         require(
             wait_until(lambda: UNSAVED_WARNING not in self.run_freeze(), 20),
             "the witnesses do not save the freeze",
         )
+
+    def run_unfreeze(self):
+        """Resume the signer, even if the command fails for an unreachable witness."""
+        _, output = run_command("unfreeze", "--config", self.config_path)
+        require(": unfrozen" in output, f"unfreeze failed: {output}")
 
     def restore_signer(self):
         """Replace the signer, which must have been killed."""
@@ -109,6 +117,6 @@ class Snapshot:
         self.restore_signer()
         check_promise(not can_sign(self.cluster, 12), "the restricted signer signs again")
         check_promise(IS_CONTROL or wait_until(self.is_frozen, 15), "the copy is not frozen")
-        self.config_path.with_name("frozen").unlink(missing_ok=True)
         require(reload_config(self.signer, self.files[self.config_path]), "the reload failed")
+        self.run_unfreeze()
         check_promise(can_sign(self.cluster, 20), "the owner cannot resume the signer")

@@ -47,6 +47,17 @@ impl WitnessConfig {
         self.checkpoint_file.clone().unwrap_or_else(|| config_path.with_extension("checkpoints"))
     }
 
+    /// Returns the file with the signers' freezes, without which the witness of `config_path` does not start.
+    pub fn get_signer_records_path(config_path: &Path) -> PathBuf {
+        config_path.with_extension("signers")
+    }
+
+    /// Creates that file without any record, unless it exists.
+    pub fn create_signer_records(config_path: &Path) -> Result<()> {
+        let path = Self::get_signer_records_path(config_path);
+        if path.exists() { Ok(()) } else { files::create_public_file(&path, "{}") }
+    }
+
     /// Checks the limits and cross-references of the values. Reads no file.
     pub fn validate(&self) -> Result<()> {
         self.node.validate()?;

@@ -90,6 +90,8 @@ impl Backlog {
 /// Evaluates a [`Policy`].
 pub(super) struct PolicyEngine {
     policy: Policy,
+    /// The signer is frozen or outdated, whatever `policy` says.
+    is_stopped: bool,
     allowed_tree_keys: FxHashSet<KeyBytes>,
     rate_limit: TokenBucket,
     /// Checks take no token of `rate_limit`, and must not reach the approver faster than it allows.
@@ -107,6 +109,7 @@ impl PolicyEngine {
             .collect();
         Self {
             policy,
+            is_stopped: false,
             allowed_tree_keys,
             rate_limit: TokenBucket::default(),
             preapproval_limit: TokenBucket::default(),
@@ -121,11 +124,21 @@ impl PolicyEngine {
     /// Replaces the policy without refilling the token bucket.
     pub(super) fn reload(&mut self, policy: Policy, enrollments: &Enrollments) {
         *self = Self {
+            is_stopped: self.is_stopped,
             rate_limit: self.rate_limit,
             preapproval_limit: self.preapproval_limit,
             approver_generation: self.approver_generation,
             ..Self::new(policy, enrollments)
         };
+    }
+
+    /// Returns whether the value has changed.
+    pub(super) fn set_stopped(&mut self, is_stopped: bool) -> bool {
+        std::mem::replace(&mut self.is_stopped, is_stopped) != is_stopped
+    }
+
+    pub(super) fn is_frozen(&self) -> bool {
+        self.is_stopped || self.policy.is_frozen
     }
 
     pub(super) fn invalidate_approvals(&mut self) {
@@ -191,7 +204,7 @@ impl PolicyEngine {
         {
             return Some(Rule::Enrollment);
         }
-        if self.policy.is_frozen {
+        if self.is_frozen() {
             return Some(Rule::Frozen);
         }
         if !self.allows_tree(tree_key) {

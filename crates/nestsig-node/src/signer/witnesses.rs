@@ -17,15 +17,13 @@ use nestsig_wire::decode_frame;
 use nestsig_wire::machine::{Action, Metric, PeerId};
 
 use super::Signer;
-use super::settings_record::{
-    RecordState, ReplicaProcess, Rollback, SettingsDigest, SettingsHistory,
-};
+use super::freeze::{FreezeState, ReplicaState, StateChange};
 use super::signing::SigningTask;
 use super::witness_peer::{
     ErasureCause, MIN_FAILOVER_TIMEOUT, MIN_STALL_TIMEOUT, ReleasedTasks, WitnessAddress,
     WitnessPeer,
 };
-use crate::witness::HostId;
+use crate::witness::{FreezeId, HostId, RecordStatus, SettingsState};
 
 /// The nonces that can no longer sign.
 pub(super) struct Erasure {
@@ -64,8 +62,7 @@ pub(super) struct Witnesses {
     is_probing: bool,
     is_stalled: bool,
     conflict_count: u64,
-    settings_history: Option<Arc<SettingsHistory>>,
-    restore_count: u64,
+    freeze: FreezeState,
     released_tasks: ReleasedTasks,
     outcomes: VecDeque<WitnessOutcome>,
     link_actions: Vec<Action<Signer>>,
@@ -111,60 +108,41 @@ impl Witnesses {
         for address in addresses {
             self.dial_peer(WitnessPeer::new(address, self.forbidden_host_id));
         }
-        self.distribute_history();
     }
 
-    /// Only the first call's `process` is used. With `is_forced`, an unchanged `digest` is written again.
-    pub(super) fn set_settings_digest(
-        &mut self,
-        process: ReplicaProcess,
-        digest: SettingsDigest,
-        is_forced: bool,
-    ) {
-        let create_history = || Arc::new(SettingsHistory::new(process, digest));
-        Arc::make_mut(self.settings_history.get_or_insert_with(create_history))
-            .set_digest(digest, is_forced);
-        self.distribute_history();
+    pub(super) fn load_replica(&mut self, replica: ReplicaState) {
+        self.freeze = FreezeState::new(replica);
     }
 
-    /// Does nothing before the first [`set_settings_digest`](Self::set_settings_digest).
-    pub(super) fn replace_settings_digest(&mut self, digest: SettingsDigest) {
-        if let Some(history) = &mut self.settings_history {
-            Arc::make_mut(history).set_digest(digest, true);
+    pub(super) fn set_settings_digest(&mut self, digest: [u8; 32]) {
+        self.freeze.set_settings_digest(digest);
+    }
+
+    /// Makes the freeze `id`, or without one lifts those that this process knows of.
+    pub(super) fn set_freeze(&mut self, id: Option<FreezeId>) {
+        match id {
+            Some(id) => self.freeze.freeze(id),
+            None => self.freeze.unfreeze(),
         }
-        self.distribute_history();
+        self.peers.values_mut().for_each(|peer| peer.record.queue_freeze(id));
     }
 
-    pub(super) fn iter_record_states(&self) -> impl Iterator<Item = (&str, RecordState)> {
-        self.peers.values().map(|peer| (&*peer.address().name, peer.settings.get_state()))
+    pub(super) fn get_freeze_state(&self) -> &FreezeState {
+        &self.freeze
     }
 
-    fn distribute_history(&mut self) {
-        for peer in self.peers.values_mut() {
-            peer.settings.set_history(self.settings_history.clone());
-        }
+    pub(super) fn drain_state_changes(&mut self) -> impl Iterator<Item = StateChange> {
+        self.freeze.drain_changes()
     }
 
-    pub(super) fn set_restore_count(&mut self, restore_count: u64) {
-        if std::mem::replace(&mut self.restore_count, restore_count) != restore_count {
-            self.record_rollback(Rollback::Restored);
-        }
+    pub(super) fn iter_saved_statuses(&self) -> impl Iterator<Item = (&str, Option<RecordStatus>)> {
+        (self.peers.values())
+            .map(|peer| (&*peer.address().name, self.freeze.get_saved_status(&peer.record)))
     }
 
-    fn record_rollback(&mut self, rollback: Rollback) {
-        self.peers.values_mut().for_each(|peer| peer.settings.record_rollback(rollback));
-    }
-
-    /// Returns whether the witness `id` has just reported that the settings are outdated.
-    pub(super) fn take_outdated_flag(&mut self, id: PeerId) -> bool {
-        let value = self.peers.get_mut(&id).and_then(|peer| peer.settings.take_reported_value());
-        let Some((value, history)) = value.zip(self.settings_history.as_mut()) else {
-            return false;
-        };
-        let rollback = Arc::make_mut(history).record_report(&value);
-        self.record_rollback(rollback);
-        self.distribute_history();
-        true
+    /// Erases all unreleased signatures, and returns their requests.
+    pub(super) fn withdraw_all_tasks(&mut self) -> Vec<SigningTask> {
+        self.peers.values_mut().flat_map(|peer| peer.withdraw_tasks(|_| true)).collect()
     }
 
     /// Returns the incarnation for new nonces, or `None` while its witness is stalled.
@@ -187,7 +165,10 @@ impl Witnesses {
     pub(super) fn probe_unless_confirmed(&mut self, now: Instant, id: IncarnationId) -> bool {
         let mut peers = self.peers.values_mut();
         let holder = peers.find(|peer| peer.get_incarnation().is_some_and(|held| held.id() == id));
-        holder.filter(|peer| !peer.is_confirmed(now)).map(|peer| peer.send_probe(now)).is_some()
+        holder
+            .filter(|peer| !peer.is_confirmed(now))
+            .map(|peer| peer.send_probe(now, &self.freeze))
+            .is_some()
     }
 
     /// Returns whether there is an active incarnation and its witness is connected.
@@ -224,7 +205,7 @@ impl Witnesses {
         has_pooled_nonces: bool,
     ) {
         for (&id, peer) in &mut self.peers {
-            match peer.submit_batch(now, batch) {
+            match peer.submit_batch(now, batch, &self.freeze) {
                 Err(returned) => batch = returned,
                 // A job held these nonces during a failover.
                 Ok(()) if has_pooled_nonces && self.active_id != Some(id) => {
@@ -252,8 +233,9 @@ impl Witnesses {
     ) {
         for reply in decode_frame(frame) {
             let Some(peer) = self.peers.get_mut(&id) else { return };
-            match reply.map(|reply| peer.handle_reply(now, reply, source, &mut self.released_tasks))
-            {
+            match reply.map(|reply| {
+                peer.handle_reply(now, reply, source, &mut self.released_tasks, &mut self.freeze)
+            }) {
                 Ok(Ok(())) => {}
                 // Another copy of this process has the nonces of the other incarnations too.
                 Ok(Err(ErasureCause::Conflict)) => {
@@ -285,12 +267,6 @@ impl Witnesses {
         }
     }
 
-    /// Withdraws the signatures that a witness has acknowledged since the last drain.
-    pub(super) fn withdraw_released_tasks(&mut self) {
-        let tasks = self.released_tasks.drain(..).map(|(task, _)| task).collect();
-        self.outcomes.push_back(WitnessOutcome::Withdrawn(tasks));
-    }
-
     /// Fires timeouts, changes the active incarnation if necessary, and sends the queued requests.
     ///
     /// The change waits for this call because, after this process was paused, the overdue
@@ -298,7 +274,6 @@ impl Witnesses {
     pub(super) fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Signer>>) {
         let mut candidate_id = None;
         for (&id, peer) in &mut self.peers {
-            peer.settings.set_start_time(now);
             if peer.take_probe_answer() && peer.is_responsive(now, MIN_FAILOVER_TIMEOUT) {
                 candidate_id.get_or_insert(id);
             }
@@ -320,9 +295,9 @@ impl Witnesses {
         actions.append(&mut self.link_actions);
         for (&id, peer) in &mut self.peers {
             if self.is_probing && self.active_id != Some(id) {
-                peer.send_probe(now);
+                peer.send_probe(now, &self.freeze);
             }
-            peer.flush_link(now, id, actions);
+            peer.flush_link(now, id, &self.freeze, actions);
         }
     }
 
@@ -332,10 +307,14 @@ impl Witnesses {
 
     pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         for (&id, peer) in &self.peers {
-            let write_count = peer.settings.write_count() as f64;
-            let help = "Settings that the witness has recorded for this process";
+            let write_count = peer.record.write_count() as f64;
+            let help = "Settings and freezes that the witness has answered for this process";
             let metric = Metric::new("signer_witness_settings_writes_total", help, write_count);
             metrics.push(metric.with_label("witness", &peer.address().name));
+            let is_saved = self.freeze.get_saved_status(&peer.record).is_some_and(|status| {
+                matches!(status.settings, SettingsState::Current(_))
+                    && status.freeze_id.is_some() == self.freeze.is_frozen()
+            });
             let gauges = [
                 (
                     "signer_witness_connected",
@@ -349,8 +328,8 @@ impl Witnesses {
                 ),
                 (
                     "signer_witness_settings_saved",
-                    "Whether the witness has the current settings on its disk",
-                    peer.settings.get_state() == RecordState::Saved,
+                    "Whether the witness has the current settings and freeze on its disk",
+                    is_saved,
                 ),
                 (
                     "signer_witness_active",

@@ -7,18 +7,20 @@
 //! extension that is already part of the chain is therefore acknowledged again. Like a replayed
 //! acknowledgement, that releases only an identical batch.
 //!
-//! Incarnations exist only in memory. A link extends none once its replica's register has other settings than it
-//! has read, so a restored machine that has kept the link must reconnect and compare them.
+//! Incarnations exist only in memory. A [`SignerRecord`] is durable: while it has a freeze, or later settings than
+//! a link has reported, an extension on that link closes it.
 
+mod legacy_registers;
+mod record_table;
 mod records;
-mod register_value;
-mod registers;
+mod signer_record;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use nestsig_signer_core::Extension;
 pub use nestsig_signer_core::{Head, Token, compute_initial_head, compute_next_head};
 use nestsig_wire::decode_frame;
 use nestsig_wire::machine::{Action, Event, LinkId, Metric, StateMachine};
@@ -26,11 +28,15 @@ use nestsig_wire::outbox::Outbox;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-pub use self::records::{HostId, WitnessReply, WitnessRequest, derive_host_id};
-pub(crate) use self::register_value::{EMPTY_REGISTER, RegisterValue};
-use self::registers::Registers;
-pub use self::registers::SavedRegister;
-pub(crate) use self::registers::derive_register_token;
+pub use self::legacy_registers::{LegacyDigest, LegacyRegisters};
+use self::record_table::RecordTable;
+pub use self::record_table::SignerRecords;
+pub use self::records::{
+    HostId, RecordRequest, RecordStatus, WitnessReply, WitnessRequest, derive_host_id,
+};
+pub use self::signer_record::{
+    FreezeId, MAX_REPLICAS_PER_SIGNER, ReplicaId, SettingsState, SettingsVersion, SignerRecord,
+};
 
 /// Incarnations kept per signer name, over all of its replicas. Evicting one is always safe: its
 /// signer erases its nonces and registers again.
@@ -67,31 +73,66 @@ struct SignerLink {
     outbox: Outbox,
     /// The incarnation that this link used last.
     token: Option<Token>,
-    /// The token and the value in the latest answer for a register.
-    register: Option<(Token, Head)>,
-    /// The registers' change count at that answer, until the signer has been told that it is saved.
-    awaited_change_count: Option<u64>,
+    /// The replica and the digest of the settings that it reported last. A signer of 21bc6881 reports none.
+    settings: Option<(ReplicaId, [u8; 32])>,
+    record_request_count: u32,
+    sent_status: Option<RecordStatus>,
+    has_read_legacy_register: bool,
 }
 
 impl SignerLink {
-    /// Sends nothing while the save is in progress. After a failure, the link awaits the retry.
-    fn send_save_result(&mut self, now: Instant, storage: Option<&Storage>) {
-        let Some(((token, _), count)) = self.register.zip(self.awaited_change_count) else {
-            return;
-        };
-        let is_saved = storage.is_some_and(|storage| count <= storage.saved_change_count);
-        if is_saved || storage.is_none_or(|storage| count <= storage.failed_change_count) {
-            self.outbox.push(now, &WitnessReply::SaveResult { token, is_saved });
-            self.awaited_change_count.take_if(|_| is_saved);
+    fn new(signer_name: Arc<str>) -> Self {
+        Self {
+            signer_name,
+            outbox: Outbox::default(),
+            token: None,
+            settings: None,
+            record_request_count: 0,
+            sent_status: None,
+            has_read_legacy_register: false,
         }
     }
-}
 
-struct Storage {
-    start_save: Box<dyn FnMut(u64, Vec<SavedRegister>) + Send>,
-    submitted_change_count: u64,
-    saved_change_count: u64,
-    failed_change_count: u64,
+    fn get_status(&self, records: &RecordTable) -> Option<RecordStatus> {
+        records.get_status(&self.signer_name, self.settings.as_ref()?, self.record_request_count)
+    }
+
+    /// Queues the status if it has changed, and returns whether it has.
+    fn send_status(&mut self, now: Instant, records: &RecordTable) -> bool {
+        let status = self.get_status(records).filter(|status| self.sent_status != Some(*status));
+        let Some(status) = status else { return false };
+        self.sent_status = Some(status);
+        self.outbox.push(now, &WitnessReply::Status(status));
+        true
+    }
+
+    fn may_extend(&self, records: &RecordTable) -> bool {
+        match self.get_status(records) {
+            Some(status) => !status.refuses_extensions(),
+            None => records
+                .get_record(&self.signer_name)
+                .is_none_or(|record| record.freeze_id.is_none()),
+        }
+    }
+
+    /// Answers the first request for a register. That signer takes an unknown token next for a witness without registers.
+    fn read_legacy_register(
+        &mut self,
+        records: &RecordTable,
+        request: WitnessRequest,
+    ) -> Option<WitnessReply> {
+        let (WitnessRequest::Extend { token, .. } | WitnessRequest::Resume { token }) = request
+        else {
+            return None;
+        };
+        let registers =
+            records.get_record(&self.signer_name).map(|record| &record.legacy_registers);
+        let head = registers.unwrap_or(&LegacyRegisters::default()).read_value(&token)?;
+        Some(match std::mem::replace(&mut self.has_read_legacy_register, true) {
+            false => WitnessReply::Resumed { token, head },
+            true => WitnessReply::UnknownIncarnation { token },
+        })
+    }
 }
 
 /// The witness's state machine.
@@ -102,8 +143,7 @@ pub struct Witness {
     links_to_flush: Vec<LinkId>,
     links_to_close: Vec<(LinkId, String)>,
     incarnations: BTreeMap<Arc<str>, BTreeMap<Token, Incarnation>>,
-    registers: Registers,
-    storage: Option<Storage>,
+    records: RecordTable,
     registration_count: u64,
     extension_count: u64,
     conflict_count: u64,
@@ -119,8 +159,7 @@ impl Witness {
             links_to_flush: Vec::new(),
             links_to_close: Vec::new(),
             incarnations: BTreeMap::new(),
-            registers: Registers::default(),
-            storage: None,
+            records: RecordTable::default(),
             registration_count: 0,
             extension_count: 0,
             conflict_count: 0,
@@ -138,33 +177,25 @@ impl Witness {
         self.rng = ChaCha20Rng::from_seed(seed);
     }
 
-    /// Loads `registers`, and passes all registers to `start_save` after each later change, with the change's
-    /// number. The driver then calls [`finish_save`](Self::finish_save), and may skip all but the latest.
+    /// Loads `records`, and passes all records to `start_save` after each change, with the change's number.
+    /// The driver then calls [`finish_save`](Self::finish_save), and may skip all but the latest.
     pub fn enable_storage(
         &mut self,
-        registers: impl IntoIterator<Item = SavedRegister>,
-        start_save: impl FnMut(u64, Vec<SavedRegister>) + Send + 'static,
+        records: SignerRecords,
+        start_save: impl FnMut(u64, SignerRecords) + Send + 'static,
     ) {
-        registers.into_iter().for_each(|register| self.registers.load_register(register));
-        self.storage = Some(Storage {
-            start_save: Box::new(start_save),
-            submitted_change_count: 0,
-            saved_change_count: 0,
-            failed_change_count: 0,
-        });
+        self.records = RecordTable::load(records, Box::new(start_save));
     }
 
-    /// Tells the signers whether the registers are on disk as of `change_count`.
-    pub fn finish_save(&mut self, now: Instant, change_count: u64, is_saved: bool) {
-        let Some(storage) = &mut self.storage else { return };
-        if is_saved {
-            storage.saved_change_count = change_count;
-        } else {
-            storage.failed_change_count = change_count;
-        }
+    /// Tells the signers that the records are on disk as of `change_count`.
+    pub fn finish_save(&mut self, now: Instant, change_count: u64) {
+        self.records.finish_save(change_count);
+        self.send_statuses(now);
+    }
+
+    fn send_statuses(&mut self, now: Instant) {
         for (&link_id, link) in &mut self.links {
-            link.send_save_result(now, self.storage.as_ref());
-            self.links_to_flush.push(link_id);
+            self.links_to_flush.extend(link.send_status(now, &self.records).then_some(link_id));
         }
     }
 
@@ -196,47 +227,73 @@ impl Witness {
         link: &mut SignerLink,
         request: WitnessRequest,
     ) -> Result<(), String> {
-        if let Some((token, head)) = self.registers.handle_request(&link.signer_name, request) {
-            link.outbox.push(now, &WitnessReply::Resumed { token, head });
-            link.register = Some((token, head));
-            link.awaited_change_count = Some(self.registers.change_count());
-            link.send_save_result(now, self.storage.as_ref());
-        } else if let (WitnessRequest::Extend { .. }, Some((token, value))) =
-            (request, link.register)
-            && self.registers.has_changed(&link.signer_name, &token, &value)
-        {
-            return Err("another process of this replica has recorded other settings".into());
-        } else {
-            let reply = self.handle_incarnation_request(now, link_id, link, request);
+        if let Some(reply) = link.read_legacy_register(&self.records, request) {
             link.outbox.push(now, &reply);
+            return Ok(());
         }
+        let reply = match request {
+            WitnessRequest::GetHost => WitnessReply::Host { id: self.host_id },
+            WitnessRequest::Record(request) => {
+                self.handle_record_request(now, link, request);
+                return Ok(());
+            }
+            WitnessRequest::Register => {
+                let token = self.create_incarnation(now, link_id, &link.signer_name);
+                link.token = Some(token);
+                WitnessReply::Registered { token }
+            }
+            WitnessRequest::Resume { token } => {
+                self.use_incarnation(now, link_id, link, token, None)
+            }
+            WitnessRequest::Extend { .. } if !link.may_extend(&self.records) => {
+                return Err("it is frozen, or its settings are outdated".into());
+            }
+            WitnessRequest::Extend { token, previous_head, batch_digest } => {
+                let extension = Extension { previous_head, batch_digest };
+                self.use_incarnation(now, link_id, link, token, Some(extension))
+            }
+        };
+        link.outbox.push(now, &reply);
         Ok(())
     }
 
-    fn handle_incarnation_request(
+    fn handle_record_request(
+        &mut self,
+        now: Instant,
+        link: &mut SignerLink,
+        request: RecordRequest,
+    ) {
+        if let RecordRequest::SetSettings { replica, settings, .. } = request {
+            link.settings = Some((replica, settings.digest));
+        }
+        link.record_request_count = link.record_request_count.wrapping_add(1);
+        if self.records.apply_request(&link.signer_name, request) {
+            self.send_statuses(now);
+        }
+        link.send_status(now, &self.records);
+    }
+
+    /// Applies `extension` to the incarnation `token`, or resumes it without one.
+    fn use_incarnation(
         &mut self,
         now: Instant,
         link_id: LinkId,
         link: &mut SignerLink,
-        request: WitnessRequest,
+        token: Token,
+        extension: Option<Extension>,
     ) -> WitnessReply {
-        let token = match request {
-            WitnessRequest::GetHost => return WitnessReply::Host { id: self.host_id },
-            WitnessRequest::Register => self.create_incarnation(now, link_id, &link.signer_name),
-            WitnessRequest::Extend { token, .. } | WitnessRequest::Resume { token } => token,
-        };
         let incarnations = self.incarnations.get_mut(&link.signer_name);
         let Some(incarnation) = incarnations.and_then(|by_token| by_token.get_mut(&token)) else {
             return WitnessReply::UnknownIncarnation { token };
         };
-        let reply = match request {
-            WitnessRequest::Resume { .. } => {
+        let reply = match extension {
+            None => {
                 if incarnation.link != link_id {
                     incarnation.remaining_head_count = MAX_DUPLICATE_COUNT;
                 }
                 WitnessReply::Resumed { token, head: incarnation.head }
             }
-            WitnessRequest::Extend { previous_head, batch_digest, .. } => {
+            Some(Extension { previous_head, batch_digest }) => {
                 let head = compute_next_head(&previous_head, &batch_digest);
                 if previous_head == incarnation.head {
                     self.extension_count += 1;
@@ -247,7 +304,6 @@ impl Witness {
                 }
                 WitnessReply::Extended { token, head }
             }
-            _ => WitnessReply::Registered { token },
         };
         (incarnation.link, incarnation.used_at, link.token) = (link_id, now, Some(token));
         reply
@@ -287,13 +343,7 @@ impl StateMachine for Witness {
     fn handle_event(&mut self, now: Instant, event: Event) {
         match event {
             Event::InboundOpened { link, peer_name: signer_name } => {
-                self.links.entry(link).or_insert(SignerLink {
-                    signer_name,
-                    outbox: Outbox::default(),
-                    token: None,
-                    register: None,
-                    awaited_change_count: None,
-                });
+                self.links.entry(link).or_insert_with(|| SignerLink::new(signer_name));
             }
             Event::InboundFrame { link, frame } => self.handle_frame(now, link, frame),
             Event::InboundClosed { link } => drop(self.links.remove(&link)),
@@ -302,12 +352,7 @@ impl StateMachine for Witness {
     }
 
     fn advance(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
-        let change_count = self.registers.change_count();
-        if let Some(storage) = &mut self.storage
-            && std::mem::replace(&mut storage.submitted_change_count, change_count) != change_count
-        {
-            (storage.start_save)(change_count, self.registers.list_registers());
-        }
+        self.records.submit_changes();
         for link in self.links_to_flush.drain(..) {
             if let Some(SignerLink { outbox, .. }) = self.links.get_mut(&link) {
                 outbox.flush(now, |frame| actions.push(Action::SendInbound { link, frame }));
@@ -334,6 +379,11 @@ impl StateMachine for Witness {
     fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let samples = [
             ("witness_signer_links", "Open links from signers", self.links.len() as u64),
+            (
+                "witness_frozen_signers",
+                "Signers whose record has a freeze",
+                self.records.count_frozen_signers() as u64,
+            ),
             ("witness_registrations_total", "Incarnations started", self.registration_count),
             ("witness_extensions_total", "Batches acknowledged", self.extension_count),
             ("witness_conflicts_total", "Extensions refused for a stale head", self.conflict_count),

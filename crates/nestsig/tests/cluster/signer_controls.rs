@@ -100,12 +100,14 @@ async fn freeze_command_stops_all_replicas_until_each_is_unfrozen_locally() {
         assert_eq!(read_gauge().await.unwrap(), 1.0);
         fs::remove_file(get_path(&cluster, "carol", replica, "frozen")).unwrap();
         assert!(reload_process(&cluster, "carol", replica).await);
+        assert_eq!(read_gauge().await.unwrap(), 1.0);
+        send_owner_request(&cluster, "unfreeze", "carol", replica).unwrap();
         assert_eq!(read_gauge().await.unwrap(), 0.0);
     }
     sign_and_verify(&client, &build_request("main")).await;
 }
 
-/// Runs `freeze`, `cordon` or `uncordon` for one replica.
+/// Runs `freeze`, `unfreeze`, `cordon` or `uncordon` for one replica.
 fn send_owner_request(
     cluster: &Cluster,
     command: &str,
@@ -125,12 +127,41 @@ async fn freeze_covers_the_named_replica_although_its_descriptor_lacks_it() {
     send_owner_request(&cluster, "freeze", "bob", 1).unwrap();
     assert_eq!(read_gauge().await.unwrap(), 1.0);
 
-    fs::remove_file(get_path(&cluster, "bob", 1, "frozen")).unwrap();
+    send_owner_request(&cluster, "unfreeze", "bob", 1).unwrap();
     cluster.kill_process("bob", 1).await.unwrap();
     let error = send_owner_request(&cluster, "freeze", "bob", 1).unwrap_err().to_string();
     assert!(error.contains("config.toml did not confirm"), "{error}");
     cluster.restart_process("bob", 1).await.unwrap();
     assert_eq!(read_gauge().await.unwrap(), 1.0);
+}
+
+#[tokio::test]
+async fn unfreeze_needs_the_running_replica_and_its_directory() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+    let client = cluster.connect_client().await.unwrap();
+    send_owner_request(&cluster, "freeze", "bob", 0).unwrap();
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["config.toml", "ca.crt", "tls.crt", "tls.key"] {
+        fs::copy(get_path(&cluster, "bob", 0, name), copy.path().join(name)).unwrap();
+    }
+    let mut command = Command::new(BINARY);
+    command.args(["unfreeze", "--config"]).arg(copy.path().join("config.toml"));
+    assert!(
+        run_command(&mut command)
+            .unwrap_err()
+            .to_string()
+            .contains("on the machine of this replica")
+    );
+    assert!(!copy.path().join("frozen").exists());
+    assert_refused(&client, "pair/bob").await;
+
+    cluster.kill_process("bob", 0).await.unwrap();
+    let marker = fs::read(get_path(&cluster, "bob", 0, "frozen")).unwrap();
+    send_owner_request(&cluster, "unfreeze", "bob", 0).unwrap_err();
+    assert_eq!(fs::read(get_path(&cluster, "bob", 0, "frozen")).unwrap(), marker);
+    cluster.restart_process("bob", 0).await.unwrap();
+    send_owner_request(&cluster, "unfreeze", "bob", 0).unwrap();
+    wait_until_signing(&client, "main").await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Faults of one process or of its links.
 
 mod frame_edit;
+mod freeze;
 mod misbehavior;
 mod rollback;
 mod slow_leaves;

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::Result;
 use nestsig_ceremony::{CertificateAuthority, NodeDirectory, file_names};
 use nestsig_client::Role;
-use nestsig_config::{KeyProtection, Name, files};
+use nestsig_config::{KeyProtection, Name, WitnessConfig, files};
 use rayon::prelude::*;
 
 use super::plan::{Node, Plan};
@@ -41,7 +41,10 @@ pub(super) fn write_identities(plan: &Plan, cluster_directory: &Path) -> Result<
             match node.role {
                 Role::Signer => write_signer_key(node, plan),
                 Role::Coordinator => write_audit_key(node, plan),
-                Role::Group | Role::Witness => Ok(()),
+                Role::Witness => Ok(WitnessConfig::create_signer_records(
+                    &node.directory.join(file_names::CONFIG),
+                )?),
+                Role::Group => Ok(()),
             }
         })?;
     }
