@@ -53,6 +53,11 @@ impl<T> LockedSlab<T> {
         Ok(Self { mapping: Arc::new(Mapping { memory, free_slots }), slot_type: PhantomData })
     }
 
+    pub(crate) fn has_free_slot(&self) -> bool {
+        let free_slots = self.mapping.free_slots.lock().unwrap_or_else(PoisonError::into_inner);
+        !(free_slots.returned.is_empty() && free_slots.never_used.is_empty())
+    }
+
     /// Moves `value` into a slot, or drops it if none is free.
     pub(crate) fn insert(&self, value: T) -> Option<Locked<T>> {
         let mut free_slots = self.mapping.free_slots.lock().unwrap_or_else(PoisonError::into_inner);

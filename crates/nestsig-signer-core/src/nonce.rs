@@ -60,7 +60,7 @@ pub struct DrawnNonces {
 
 /// Starts incarnations, and draws their secret nonces into locked memory.
 pub struct NonceSource {
-    slab: LockedSlab<SecretNonce>,
+    slabs: Vec<LockedSlab<SecretNonce>>,
     /// Replaced by its hash at each draw. A stream cipher's key would reproduce every erased nonce.
     ratchet_key: Locked<[u8; 32]>,
     nonce_count: u64,
@@ -76,8 +76,14 @@ impl NonceSource {
             mark_secret(&mut seed);
             Locked::new(hash_parts("nestsig/nonce-seed", &[&seed]))
         })?;
-        let slab = LockedSlab::new(capacity)?;
-        Ok(Self { slab, ratchet_key, nonce_count: 0, incarnation_count: 0 })
+        let slabs = vec![LockedSlab::new(capacity)?];
+        Ok(Self { slabs, ratchet_key, nonce_count: 0, incarnation_count: 0 })
+    }
+
+    /// Locks memory for `count` further nonces.
+    pub fn add_capacity(&mut self, count: usize) -> Result<(), MemoryLockError> {
+        self.slabs.push(LockedSlab::new(count)?);
+        Ok(())
     }
 
     /// Makes all later nonces depend on the secret `seed`, so that copies of this source diverge.
@@ -109,7 +115,8 @@ impl NonceSource {
         let mut random_bytes = hash_parts("nestsig/nonce-output", &[&*self.ratchet_key]);
         *self.ratchet_key = hash_parts("nestsig/nonce-ratchet", &[&*self.ratchet_key]);
         self.nonce_count += 1;
-        let secret = self.slab.insert(SecretNonce::from_random_bytes(&mut random_bytes))?;
+        let secret = SecretNonce::from_random_bytes(&mut random_bytes);
+        let secret = self.slabs.iter().find(|slab| slab.has_free_slot())?.insert(secret)?;
         Some(NumberedSecret { secret, counter: self.nonce_count })
     }
 }

@@ -38,10 +38,19 @@ pub(crate) struct Approver {
 #[derive(Default)]
 struct State {
     channels: Vec<(Name, Address, FilteredChannel)>,
+    added_channel_count: u64,
     is_up: bool,
     /// Indexed by [`Approval`].
     call_counts: [u64; 3],
     total_call_duration: Duration,
+}
+
+impl State {
+    /// Changes with each decision and each new approver.
+    fn get_progress(&self) -> [u64; 3] {
+        let [approved, denied, _] = self.call_counts;
+        [approved, denied, self.added_channel_count]
+    }
 }
 
 impl Approver {
@@ -61,7 +70,7 @@ impl Approver {
     /// Like [`set_policy`](Self::set_policy), but keeps consulting the current approver too.
     pub(crate) fn add_policy(&self, policy: &PolicyConfig) -> bool {
         let Some(approver @ (name, address)) = policy.get_approver() else { return false };
-        let channels = &mut self.lock_state().channels;
+        let State { channels, added_channel_count, .. } = &mut *self.lock_state();
         let is_new = channels.iter().all(|(name, address, _)| (name, address) != approver);
         if is_new {
             let channel = create_channel(
@@ -69,17 +78,27 @@ impl Approver {
                 Target::for_node(name, address),
                 create_endpoint(),
             );
+            *added_channel_count += 1;
             channels.push((name.clone(), address.clone(), remove_status_details(channel)));
         }
         is_new
     }
 
-    /// Keeps the connection open and the health metric current while nothing is signed. An approver
+    /// Keeps the connection open, and the health metric and `signer` current while nothing is signed. An approver
     /// need not implement the gRPC health service.
-    pub(crate) async fn probe_periodically(self: Arc<Self>) {
+    pub(crate) async fn probe_periodically(self: Arc<Self>, signer: Handle<Signer>) {
         loop {
+            let progress = self.lock_state().get_progress();
             let results = join_all(self.list_channels().into_iter().map(check_health)).await;
-            self.lock_state().is_up = !results.is_empty() && !results.contains(&false);
+            let has_failed = results.contains(&false);
+            self.lock_state().is_up = !results.is_empty() && !has_failed;
+            let approver = self.clone();
+            signer.apply_update(Box::new(move |signer, _| {
+                // An overloaded approver can fail a probe while it decides requests.
+                signer.set_approver_down(
+                    has_failed && approver.lock_state().get_progress() == progress,
+                )
+            }));
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
     }

@@ -57,7 +57,6 @@ struct SignerHost {
     key_files: [FixedFile; 2],
     public_key: PublicKey,
     enrollment_file: EnrollmentFile,
-    reserved_quota: usize,
     approver: Arc<Approver>,
     audit_log: Option<Arc<AuditLog>>,
     freeze_file: MarkerFile,
@@ -76,7 +75,6 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let host = Arc::new(SignerHost {
         public_key: key.public_key(),
         enrollment_file: EnrollmentFile::new(key.public_key(), enrollments.clone()),
-        reserved_quota: get_reserved_quota(&config, &enrollments),
         approver: Approver::new(credentials.clone()),
         audit_log: config.audit_log.as_ref().map(AuditLog::open).transpose()?,
         freeze_file: OwnerRequest::Freeze.get_marker(&config_path),
@@ -121,12 +119,13 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         let host = trust_host.clone();
         trust_handle.apply_update(Box::new(move |signer, _| host.record_settings(signer)))
     });
+    let probe_handle = handle.clone();
     handle
         .call_machine(move |signer, _| {
             tokio::spawn(invalidate_approvals);
             tokio::spawn(record_authorities);
             policy_host.apply_policy(signer, &policy_host.initial.policy);
-            tokio::spawn(policy_host.approver.clone().probe_periodically());
+            tokio::spawn(policy_host.approver.clone().probe_periodically(probe_handle));
         })
         .await;
     let node = RunningNode::new(handle, host.clone(), config_path, host.initial.clone());
@@ -139,6 +138,7 @@ impl SignerHost {
     /// An approver is unavailable until [`apply_policy`](Self::apply_policy) has run on its thread.
     fn create_signer(&self, key: SigningKey, enrollments: Enrollments) -> Result<Signer> {
         let config = &self.initial;
+        let max_reserved_nonces = get_reserved_quota(config, &enrollments);
         let settings = SignerSettings {
             name: config.node.name.as_str().into(),
             enrollments,
@@ -146,7 +146,7 @@ impl SignerHost {
             limits: ParentLimits {
                 parent_count: config.parents.len(),
                 max_pooled_nonces: config.nonces.pooled,
-                max_reserved_nonces: self.reserved_quota,
+                max_reserved_nonces,
                 ..ParentLimits::default()
             },
             witnesses: convert_witnesses(config),
@@ -339,11 +339,8 @@ impl NodeHost for SignerHost {
             [listen, vector_nonce_generation, key, nonces, audit_log]
         );
         self.key_files.iter().for_each(FixedFile::warn_if_modified);
-        let reserved_quota = get_reserved_quota(&config, &enrollments);
-        if reserved_quota > self.reserved_quota {
-            tracing::warn!(reserved_quota, "the larger quota of reserved nonces needs a restart");
-        }
         Ok(Box::new(move |signer| {
+            signer.raise_reserved_quota(get_reserved_quota(&self.initial, &enrollments))?;
             *self.config_digest.lock() = hash_permissions(&config);
             self.enrollment_file.set_enrollments(enrollments.clone());
             signer.set_enrollments(enrollments, config.parents.len());

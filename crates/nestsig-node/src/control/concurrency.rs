@@ -5,6 +5,8 @@
 //!
 //! A stall or a slow decision also causes timeouts, and the limit must not outlast those. The first answer after
 //! a stall restores the earlier concurrency, and calls that hold every slot do not prevent a periodic probe.
+//! Only a service that answers other calls while one times out has shown a queue. Any other limit grows at the
+//! full rate, and ends with the backlog.
 
 use std::time::{Duration, Instant};
 
@@ -31,6 +33,9 @@ pub(crate) struct ConcurrencyLimit {
     limit: Option<(f64, Instant)>,
     /// The latest start time of an answered call.
     answered_until: Option<Instant>,
+    last_answered_at: Option<Instant>,
+    /// Whether a timeout since the start of `limit` has shown a queue.
+    has_queue: bool,
     last_answer_concurrency: usize,
     last_answer_latency: Duration,
     /// The halvings since the latest answer.
@@ -67,14 +72,16 @@ impl ConcurrencyLimit {
                 *limit = limit.max(concurrency as f64);
             }
         }
+        self.limit.take_if(|(limit, _)| !self.has_queue && demand_count as f64 <= *limit);
         self.halving_count = 0;
+        self.last_answered_at = Some(now);
         self.last_answer_concurrency = concurrency;
         self.last_answer_latency = now - started_at;
         self.answered_until = self.answered_until.max(Some(started_at));
         if let Some((limit, _)) =
             self.limit.as_mut().filter(|(limit, _)| demand_count as f64 >= *limit)
         {
-            *limit += if 3 * (now - started_at) < deadline - started_at {
+            *limit += if !self.has_queue || 3 * (now - started_at) < deadline - started_at {
                 1.0
             } else {
                 SLOW_GROWTH.max(limit.recip())
@@ -92,6 +99,8 @@ impl ConcurrencyLimit {
         if self.answered_until <= Some(started_at)
             && self.limit.is_none_or(|(_, lowered_at)| lowered_at <= started_at)
         {
+            let was_answering = self.last_answered_at > Some(started_at + (now - started_at) / 2);
+            self.has_queue = was_answering || (self.has_queue && self.limit.is_some());
             self.limit = Some(((active_count / 2).max(1) as f64, now));
             self.halving_count = self.halving_count.saturating_add(1);
         }
@@ -158,7 +167,7 @@ mod tests {
         let (mut limit, mut now) = (ConcurrencyLimit::default(), Instant::now());
         let answer_call = |limit: &mut ConcurrencyLimit, started_at, concurrency| {
             let start = CallStart { started_at, concurrency };
-            limit.record_answer(started_at + TIMEOUT / 2, start, started_at + TIMEOUT, 32);
+            limit.record_answer(started_at + TIMEOUT / 2, start, started_at + TIMEOUT, 64);
         };
         answer_call(&mut limit, now, 32);
         for active_count in [32, 16, 8, 4, 2] {
@@ -167,7 +176,24 @@ mod tests {
         }
         assert_eq!([0, 1].map(|count| limit.admit_call(now, count)), [true, false]);
         answer_call(&mut limit, now, 1);
-        assert_eq!([31, 32].map(|count| limit.admit_call(now + TIMEOUT / 2, count)), [true, false]);
+        assert_eq!([32, 33].map(|count| limit.admit_call(now + TIMEOUT / 2, count)), [true, false]);
+    }
+
+    #[test]
+    fn limit_outlasts_its_backlog_only_if_the_service_was_answering() {
+        for was_answering in [false, true] {
+            let (mut limit, origin) = (ConcurrencyLimit::default(), Instant::now());
+            let answer_call = |limit: &mut ConcurrencyLimit, started_at| {
+                let start = CallStart { started_at, concurrency: 1 };
+                limit.record_answer(started_at + TIMEOUT * 3 / 4, start, started_at + TIMEOUT, 1);
+            };
+            answer_call(&mut limit, origin);
+            let started_at = if was_answering { origin } else { origin + TIMEOUT };
+            limit.record_timeout(started_at + TIMEOUT, started_at, 3);
+            answer_call(&mut limit, started_at + TIMEOUT);
+            let now = started_at + 2 * TIMEOUT;
+            assert_eq!([0, 20].map(|count| limit.admit_call(now, count)), [true, !was_answering]);
+        }
     }
 
     #[test]
