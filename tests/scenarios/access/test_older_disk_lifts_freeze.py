@@ -14,7 +14,7 @@ import pytest
 from support.api import can_sign
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.commands import BINARY, run_setup_command
+from support.commands import BINARY, find_release, run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
 from support.processes import (
@@ -124,14 +124,14 @@ def test_edit_during_start_hides_policy_change():
         check_promise(not can_sign(cluster, 8), "the restored signer has its earlier policy")
 
 
-@pytest.mark.skipif("NESTSIG_RELEASED_DIR" not in os.environ, reason="needs an earlier release")
+@pytest.mark.skipif(not find_release("21bc6881"), reason="needs an earlier release")
 @pytest.mark.parametrize("restore", ["memory", "disk"])
 def test_upgraded_witnesses_forget_freeze(restore):
     """Witnesses of 21bc6881 save a freeze of `a`, and are upgraded. Then its earlier memory
     returns, or it is upgraded on its earlier disk. `b` is never upgraded.
     """
     cluster = create_two_signer_cluster()
-    cluster.command[0] = Path(os.environ["NESTSIG_RELEASED_DIR"]) / "nestsig-21bc6881"
+    cluster.command[0] = find_release("21bc6881")
     with cluster:
         snapshot = Snapshot(cluster, "machine_snapshot")
         signer = snapshot.signer
