@@ -48,7 +48,7 @@ The first version found the 32 heads with backward index scans, twice per commit
 | Statement | Before links | First version | Change | Afterwards |
 |---|---|---|---|---|
 | Insert, with the digest | 0.20 ms | 0.29 ms | None | 0.39 ms |
-| Lock a stream | | 0.28 ms | The client orders the streams by its latest snapshot. | Under 0.08 ms, without standbys |
+| Lock a stream | | 0.28 ms | The client orders the streams by its latest snapshot. | Under 0.1 ms, without standbys |
 | Snapshot | | 0.33 ms | Scan forward from the known link, and return all links in one row. | 0.29 ms |
 
 The unchanged insert shows the noise. The guess that backward scans dominate the snapshot was wrong: the 32 descents and the second read of the records remain.
@@ -87,3 +87,8 @@ A lone one only reads, 5 times a second. `test_postgres_limits_stop_verdicts.py`
 
 **Cost.** A status arrives up to 50 ms later. A new coordinator waits 1 s if there are others. A retired one must be removed with `store coordinators --remove`,
 and one whose host name changes needs `store.member_name`. A long `pg_dump` keeps every version of the status rows meanwhile; that was not measured.
+
+## Open
+
+In one of three runs of `test_other_schema_prevents_blame`, beside three other scenarios and several builds, two of five sessions with a dead signer answered
+`outcome_unknown` with the right culprit. Recording has 200 ms there. In 50 further sessions it ended within about 20 ms. A stall of the shared disk is likely, but was not observed.
