@@ -18,7 +18,6 @@ as well, so the extension no longer contains it: only `nestsig-runtime` enables 
 **Cost** A fork waits for one batch of verifications, and up to 1 s for a slow name server. Each submission with a pin and
 each batch takes a read lock.
 
-**Open** In one run of the whole suite, the first worker ended without a signature and without a client error. It was forked just after its parent had
-created its first client, so a one-time initializer is suspected. The cause was not traced. That scenario is an intermittent expected failure, and still fails at a second such worker.
+A [later fix](bug-fork-interrupts-first-client.md) covers the initializers that a connection runs.
 
 **Tests** Both scenarios.

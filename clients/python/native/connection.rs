@@ -8,8 +8,9 @@ use nestsig_client::{Client, ClientOptions, ClusterFile};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 
+use crate::io_thread::IoThread;
 use crate::request::parse_request;
 use crate::task::{CompletionQueue, Output, Task};
 use crate::{convert_error, lock_mutex};
@@ -18,7 +19,7 @@ use crate::{convert_error, lock_mutex};
 pub(crate) struct Connection {
     pub(crate) client: Client,
     /// `None` once closed.
-    runtime: Mutex<Option<Runtime>>,
+    io_thread: Mutex<Option<IoThread>>,
     completions: Arc<CompletionQueue>,
     /// The runtime's threads do not exist in a forked child.
     process_id: u32,
@@ -40,9 +41,10 @@ impl Connection {
         future: impl Future<Output: Output> + Send + 'static,
     ) -> PyResult<Task> {
         self.check_process()?;
-        match &*lock_mutex(&self.runtime) {
-            Some(runtime) => {
-                Ok(Task::spawn(runtime, tag.map(|tag| (self.completions.clone(), tag)), future))
+        match &*lock_mutex(&self.io_thread) {
+            Some(io_thread) => {
+                let notification = tag.map(|tag| (self.completions.clone(), tag));
+                Ok(Task::spawn(io_thread.get_runtime(), notification, future))
             }
             None => Err(PyRuntimeError::new_err("the client is closed")),
         }
@@ -60,18 +62,19 @@ impl Connection {
             waits_for_connection: false,
             ..ClientOptions::default()
         };
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(1)
+        let runtime = Builder::new_current_thread()
             .thread_name("nestsig")
             .thread_keep_alive(Duration::MAX)
             .enable_all()
             .build()?;
-        // At the process's limit on threads, verification waits for an existing thread.
-        runtime.spawn_blocking(|| ());
         let client = runtime.block_on(Client::connect_with_options(&cluster, &options));
+        let client = client.map_err(convert_error)?;
+        let io_thread = IoThread::start(runtime)?;
+        // At the process's limit on threads, verification waits for an existing thread.
+        io_thread.get_runtime().spawn_blocking(|| ());
         Ok(Self {
-            client: client.map_err(convert_error)?,
-            runtime: Mutex::new(Some(runtime)),
+            client,
+            io_thread: Mutex::new(Some(io_thread)),
             completions: Arc::new(CompletionQueue::new()?),
             process_id: std::process::id(),
         })
@@ -142,9 +145,10 @@ impl Connection {
     }
 
     fn close(&self) {
-        match lock_mutex(&self.runtime).take() {
-            Some(runtime) if self.process_id == std::process::id() => runtime.shutdown_background(),
-            runtime => std::mem::forget(runtime),
+        let io_thread = lock_mutex(&self.io_thread).take();
+        if self.check_process().is_err() {
+            // Dropping it would wake the parent's runtime.
+            std::mem::forget(io_thread);
         }
     }
 }

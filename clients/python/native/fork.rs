@@ -5,16 +5,20 @@ use std::cell::Cell;
 use nestsig_client::ForkGuard;
 use pyo3::prelude::*;
 
+use crate::io_thread::{SuspendedThreads, suspend_threads};
+
 thread_local! {
-    static GUARD: Cell<Option<ForkGuard>> = const { Cell::new(None) };
+    static GUARDS: Cell<Option<(SuspendedThreads, ForkGuard)>> = const { Cell::new(None) };
 }
 
 #[pyfunction]
 pub(crate) fn prepare_fork() {
-    GUARD.set(Some(nestsig_client::prepare_fork()));
+    // An I/O thread could not finish its task while the other guard exists.
+    let threads = suspend_threads();
+    GUARDS.set(Some((threads, nestsig_client::prepare_fork())));
 }
 
 #[pyfunction]
 pub(crate) fn finish_fork() {
-    GUARD.set(None);
+    GUARDS.set(None);
 }

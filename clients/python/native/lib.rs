@@ -5,6 +5,7 @@
 
 mod connection;
 mod fork;
+mod io_thread;
 mod request;
 mod task;
 mod watcher;

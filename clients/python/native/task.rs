@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use nestsig_client::{Error, ErrorCode};
 use pyo3::prelude::*;
-use tokio::runtime::Runtime;
+use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 use crate::lock_mutex;
@@ -102,7 +102,7 @@ pub(crate) struct Task {
 impl Task {
     /// Runs `future`, and then pushes the tag in `notification` to its queue.
     pub(crate) fn spawn(
-        runtime: &Runtime,
+        runtime: &Handle,
         notification: Option<(Arc<CompletionQueue>, u64)>,
         future: impl Future<Output: Output> + Send + 'static,
     ) -> Self {

@@ -16,7 +16,8 @@ pub struct ForkGuard {
     _lookups: SuspendedLookups,
 }
 
-/// Call this before a `fork`, and drop the result afterwards in both processes.
+/// Call this before a `fork`, and drop the result afterwards in both processes. Suspend the threads
+/// that run the clients' tasks first, since a task may be inside a library's one-time initializer.
 pub fn prepare_fork() -> ForkGuard {
     let _lookups = nestsig_tls::suspend_lookups();
     let _verifications = VERIFICATION_LOCK.write().unwrap_or_else(PoisonError::into_inner);

@@ -11,7 +11,7 @@ import signal
 import time
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 
 FORK_COUNT = 200
@@ -33,7 +33,6 @@ def run_worker(settings):
         os._exit(exit_code)
 
 
-@intermittent_known_issue
 def test_client_in_forked_child_never_connects():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         settings = nestsig.Cluster.load(cluster.cluster_file)
@@ -51,6 +50,4 @@ def test_client_in_forked_child_never_connects():
                 time.sleep(index % 10 * 0.00005)
                 if status := run_worker(settings):
                     failures[index] = status
-            # The open race is rare. A second failure is one that the mark does not excuse.
-            require(len(failures) < 2, f"wait statuses by worker: {failures}")
         check_promise(not failures, f"a new client did not sign; wait status by worker: {failures}")
