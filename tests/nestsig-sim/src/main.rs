@@ -21,11 +21,15 @@ struct Arguments {
     /// Prints every fault, input and answer with its virtual time.
     #[arg(long)]
     trace: bool,
+    /// Runs only the last two phases, which crash the store's witnesses and roll the store back.
+    #[arg(long)]
+    store_phases: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, trace } = Arguments::parse();
-    let options = Options { is_traced: trace, planted_bug: None };
+    let Arguments { seed, count, threads, trace, store_phases } = Arguments::parse();
+    let options =
+        Options { is_traced: trace, planted_bug: None, has_only_store_phases: store_phases };
     let (summary, failures) = run_seeds(seed..seed.saturating_add(count), threads.get(), options);
     for (name, count) in &summary.counts {
         println!("{count:>10} {name}");

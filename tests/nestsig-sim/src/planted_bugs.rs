@@ -72,6 +72,10 @@ pub enum PlantedBug {
     FixedReason(Reason),
     /// A coordinator answers each signed session as `late` for the first signer of its tree.
     SpuriousLateness,
+    /// The store's witnesses agree with every request.
+    NoStoreWitnesses,
+    /// Retention deletes every record behind the horizon, also those of open channels.
+    ExpiryOfEveryRecord,
 }
 
 impl Simulation {

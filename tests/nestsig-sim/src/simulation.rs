@@ -13,6 +13,7 @@ use crate::checkers::Checkers;
 use crate::cluster::{Cluster, ClusterSpec};
 use crate::driver::Input;
 use crate::network::Network;
+use crate::peer_statuses::StatusExchange;
 use crate::planted_bugs::PlantedBug;
 use crate::process::Process;
 use crate::reference::ReferenceTree;
@@ -26,6 +27,8 @@ pub struct Options {
     pub is_traced: bool,
     /// A defect that some checker must detect.
     pub planted_bug: Option<PlantedBug>,
+    /// A seeded run skips to the faults of the store's witnesses and copies.
+    pub has_only_store_phases: bool,
 }
 
 /// Upper bounds of the random delays in a cluster without faults.
@@ -68,10 +71,9 @@ pub struct Simulation {
     pub(crate) store: StoreModel,
     pub(crate) store_witnesses: StoreWitnesses,
     pub(crate) calls: Vec<CallEntry>,
-    /// The statuses that the coordinators exchanged last.
-    pub(crate) exchanged_statuses: Vec<(crate::process::ProcessId, bytes::Bytes)>,
-    /// They exchange none before this time.
-    pub(crate) statuses_resume_at: Duration,
+    pub(crate) status_exchange: StatusExchange,
+    /// Whether coordinators know the Unix time, and the clients' IDs are UUIDv7.
+    pub(crate) has_wall_clock: bool,
     pub(crate) checkers: Checkers,
     /// How often each kind of fault and answer occurred.
     pub(crate) counts: BTreeMap<String, u64>,
@@ -98,8 +100,8 @@ impl Simulation {
             store: StoreModel::default(),
             store_witnesses: StoreWitnesses::default(),
             calls: Vec::new(),
-            exchanged_statuses: Vec::new(),
-            statuses_resume_at: Duration::ZERO,
+            status_exchange: StatusExchange::default(),
+            has_wall_clock: false,
             checkers: Checkers::default(),
             counts: BTreeMap::new(),
             traffic_hasher: DefaultHasher::new(),
@@ -153,11 +155,6 @@ impl Simulation {
         for (name, replica) in replicas {
             self.start_process_if_absent(&name, replica);
         }
-    }
-
-    /// Drops the coordinators' statuses for `duration`, which must be too short to make a peer silent.
-    pub fn drop_peer_statuses(&mut self, duration: Duration) {
-        self.statuses_resume_at = self.now + duration;
     }
 
     /// Returns the virtual time.

@@ -52,6 +52,10 @@ impl StoreFault {
 #[derive(Default)]
 pub(crate) struct StoreModel {
     current: MemoryStore,
+    /// Once a copy exists, it has every store, and `current` and `versions` are no longer used.
+    copies: Vec<MemoryStore>,
+    /// The copy of each coordinator's replica index, unless that is the first.
+    copy_indexes: BTreeMap<usize, usize>,
     /// Each value that a key has held, with the time at which it became durable.
     versions: BTreeMap<Bytes, Vec<(Duration, Bytes)>>,
     fault: Option<StoreFault>,
@@ -89,7 +93,20 @@ impl StoreModel {
         versions.rfind(|(durable_at, _)| *durable_at <= time).map(|(_, value)| value.clone())
     }
 
-    fn apply_operation(&mut self, time: Duration, operation: &Request) -> StoreResult {
+    fn get_copy_index(&self, replica: usize) -> usize {
+        self.copy_indexes.get(&replica).copied().unwrap_or(0)
+    }
+
+    fn apply_operation(
+        &mut self,
+        time: Duration,
+        replica: usize,
+        operation: &Request,
+    ) -> StoreResult {
+        let copy_index = self.get_copy_index(replica);
+        if let Some(copy) = self.copies.get_mut(copy_index) {
+            return copy.run_request(operation);
+        }
         let result = self.current.run_request(operation);
         if let Request::Write(Write {
             change: Change::Insert(entries) | Change::Erase(entries),
@@ -139,12 +156,54 @@ impl Simulation {
         self.store.latency = latency;
     }
 
+    /// Returns the index of a new copy of the store of the coordinator `replica`. The original has index 0.
+    pub(crate) fn copy_store(&mut self, replica: usize) -> usize {
+        let store = &mut self.store;
+        if store.copies.is_empty() {
+            store.copies.push(store.current.clone());
+        }
+        store.copies.push(store.copies[store.get_copy_index(replica)].clone());
+        store.copies.len() - 1
+    }
+
+    pub(crate) fn count_store_copies(&self) -> usize {
+        self.store.copies.len()
+    }
+
+    /// Passes the later operations of the coordinator `replica` to the copy `copy_index`, without notice.
+    pub(crate) fn switch_store(&mut self, replica: usize, copy_index: usize) {
+        self.print_trace(|| format!("coordinator {replica} uses store {copy_index}"));
+        self.store.copy_indexes.insert(replica, copy_index);
+    }
+
+    pub(crate) fn list_store_keys(&self, id: ProcessId) -> Vec<Bytes> {
+        let copy = self.store.copies.get(self.store.get_copy_index(self.processes[id].replica));
+        copy.unwrap_or(&self.store.current).get_records().keys().cloned().collect()
+    }
+
+    /// Returns whether both coordinators reach the same store.
+    pub(crate) fn can_exchange_statuses(&self, first: ProcessId, second: ProcessId) -> bool {
+        let [first, second] =
+            [first, second].map(|id| self.store.get_copy_index(self.processes[id].replica));
+        first == second && self.store.fault != Some(StoreFault::Outage)
+    }
+
     pub(crate) fn start_store_operation(
         &mut self,
         id: ProcessId,
         serial_number: u64,
         operation: Request,
     ) {
+        let replica = self.processes[id].replica;
+        if matches!(operation, Request::Get(_)) && !self.store.copies.is_empty() {
+            // A failover can fall between this read and the next operation.
+            let copy_index = match self.rng.random_ratio(1, 8) {
+                true => self.rng.random_range(0..self.store.copies.len()),
+                false => self.store.get_copy_index(replica),
+            };
+            let result = self.store.copies[copy_index].run_request(&operation);
+            return self.finish_store_operation(id, serial_number, result);
+        }
         if let Request::Get(keys) = &operation {
             let lag = match self.cluster.spec.count_replicas(COORDINATOR) {
                 1 => Duration::ZERO,
@@ -163,37 +222,37 @@ impl Simulation {
             + self.store.latency
             + self.draw_store_delay(self.timing.sync);
         if self.options.planted_bug == Some(PlantedBug::ReplyBeforeSync) {
-            let result = self.store.apply_operation(self.now + delay, &operation);
+            let result = self.store.apply_operation(self.now + delay, replica, &operation);
             return self.finish_store_operation(id, serial_number, result);
         }
         let term = self.store.term;
         self.schedule_task(delay, move |simulation| {
             if simulation.store.term == term && simulation.processes[id].driver.is_some() {
-                let result = simulation.commit_operation(operation);
+                let result = simulation.commit_operation(replica, operation);
                 return simulation.finish_store_operation(id, serial_number, result);
             }
-            simulation.apply_partially(operation.clone());
+            simulation.apply_partially(replica, operation.clone());
             if simulation.processes[id].driver.is_some() {
                 simulation.start_store_operation(id, serial_number, operation);
             }
         });
     }
 
-    fn commit_operation(&mut self, operation: Request) -> StoreResult {
+    fn commit_operation(&mut self, replica: usize, operation: Request) -> StoreResult {
         let fault = self.store.fault.filter(|_| matches!(operation, Request::Write(_)));
         match fault {
             Some(StoreFault::FullDisk) => {}
-            Some(StoreFault::FailedSyncs) => self.apply_partially(operation),
+            Some(StoreFault::FailedSyncs) => self.apply_partially(replica, operation),
             Some(StoreFault::LostAcknowledgements) => {
-                drop(self.store.apply_operation(self.now, &operation))
+                drop(self.store.apply_operation(self.now, replica, &operation))
             }
-            _ => return self.store.apply_operation(self.now, &operation),
+            _ => return self.store.apply_operation(self.now, replica, &operation),
         }
         Err(StoreError::Unavailable(format!("simulated fault: {fault:?}")))
     }
 
     /// Keeps a random subset of an unsynced write's entries.
-    fn apply_partially(&mut self, mut operation: Request) {
+    fn apply_partially(&mut self, replica: usize, mut operation: Request) {
         if let Request::Write(Write {
             change: Change::Insert(entries) | Change::Erase(entries),
             ..
@@ -201,7 +260,7 @@ impl Simulation {
         {
             entries.retain(|_| self.rng.random());
         }
-        drop(self.store.apply_operation(self.now, &operation));
+        drop(self.store.apply_operation(self.now, replica, &operation));
     }
 
     fn finish_store_operation(&mut self, id: ProcessId, serial_number: u64, result: StoreResult) {

@@ -44,6 +44,7 @@ impl Simulation {
             }
             Input::FinishStoreOperation(_, Ok(_))
             | Input::WitnessEvent(_)
+            | Input::SubmitStoreOperation(..)
             | Input::Reconfigure(_)
             | Input::Approve(_) => format_variant(input),
             _ => format!("{input:?}"),

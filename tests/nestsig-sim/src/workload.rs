@@ -14,10 +14,10 @@ use crate::reference::create_counterparty;
 impl Simulation {
     /// Creates an ordinary signing call with a new ID, a random message and a random key selector.
     pub fn create_sign_call(&mut self, tree: &str) -> SignCall {
-        let rng = &mut self.rng;
-        let taproot = [None, Some(Taproot::Bip86), Some(Taproot::MerkleRoot(rng.random()))];
+        let taproot = [None, Some(Taproot::Bip86), Some(Taproot::MerkleRoot(self.rng.random()))];
+        let (session_id, rng) = (self.draw_id("session"), &mut self.rng);
         SignCall {
-            session_id: format!("session-{:016x}", rng.random::<u64>()),
+            session_id,
             tree: tree.into(),
             selector: KeySelector {
                 channel: rng.random_ratio(3, 4).then(|| rng.random_range(0..8)),
@@ -76,7 +76,7 @@ impl Simulation {
     }
 
     pub(crate) fn create_reservation_call(&mut self) -> Call {
-        let nonce_id = format!("nonce-{:016x}", self.rng.random::<u64>());
+        let nonce_id = self.draw_id("nonce");
         Call::ReserveNonce {
             nonce_id,
             tree: self.choose_tree(),

@@ -2,6 +2,7 @@
 //! starts with the name of its checker.
 
 mod blame;
+mod client_history;
 mod copies;
 mod durability;
 mod history;
@@ -43,6 +44,7 @@ pub(crate) struct Checkers {
     active_witnesses: BTreeMap<ProcessId, Vec<(Duration, Option<usize>)>>,
     /// For each coordinator process, when it knew that its store was not ready.
     unready_stores: BTreeMap<ProcessId, history::ConditionHistory>,
+    pub client_history: client_history::ClientHistory,
     copies: copies::CopyHistory,
     traffic: history::TrafficHistory,
     nonces: nonces::NonceHistory,
@@ -62,6 +64,11 @@ impl Simulation {
 
     pub(crate) fn check_answer(&mut self, index: CallIndex, result: &Result<Answer, CallError>) {
         self.check_deadline(index);
+        self.check_client_history(index, result);
+        // The other checkers compare with the records of one store, from which nothing is deleted.
+        if self.count_store_copies() > 0 {
+            return result.iter().for_each(|answer| self.check_signatures(index, answer));
+        }
         self.check_reservation_loss(index, result);
         match result {
             Ok(answer) => self.check_signatures(index, answer),

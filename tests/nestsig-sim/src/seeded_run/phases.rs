@@ -264,7 +264,7 @@ impl Simulation {
     }
 
     /// Submits about `count` new sessions, as a burst or over up to 2 s.
-    fn run_sessions(&mut self, count: u32) -> Range<CallIndex> {
+    pub(super) fn run_sessions(&mut self, count: u32) -> Range<CallIndex> {
         let duration = Duration::from_millis(4 << self.rng.random_range(0..10));
         self.run_load(compute_rate(count, duration), duration, Self::submit_new_session)
     }

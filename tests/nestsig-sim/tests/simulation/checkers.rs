@@ -88,3 +88,28 @@ fn rejection_below_the_capacity_is_detected() {
 fn dependence_on_a_peer_coordinator_is_detected() {
     assert_detected(PlantedBug::RejectionsWithoutPeer, "availability", "expected success");
 }
+
+/// Like [`assert_detected`], in the phases with copies of the store.
+#[track_caller]
+fn assert_detected_in_store_phases(bug: PlantedBug, detail: &str) {
+    let options = Options { has_only_store_phases: true, ..Options::default() };
+    let is_detected = |seed| {
+        run_seed(seed, Options { planted_bug: Some(bug), ..options })
+            .is_err_and(|message| message.contains(detail))
+            && run_seed(seed, options).is_ok()
+    };
+    assert!((0..50).any(is_detected), "expected the history of the clients to show {bug:?}");
+}
+
+#[test]
+fn rollback_without_witnesses_violates_promise_3() {
+    assert_detected_in_store_phases(PlantedBug::NoStoreWitnesses, "but a client was told Signed");
+}
+
+#[test]
+fn expiry_of_a_live_reservation_violates_promise_3() {
+    assert_detected_in_store_phases(
+        PlantedBug::ExpiryOfEveryRecord,
+        "but a client was told Reserved",
+    );
+}

@@ -22,10 +22,20 @@ const RARE_SIGNER_SHAPES: [RecordShape; 11] = [
 fn fixed_seeds_pass_and_reach_every_kind_of_answer() {
     let (summary, failures) = run_seeds(0..48, 2, Options::default());
     assert_eq!(failures, Vec::<String>::new());
-    let codes =
-        ["ok", "failed", "nonce_lost", "erased", "conflict", "outcome_unknown", "not_found"];
-    for name in
-        codes.map(|code| format!("answer {code}")).into_iter().chain(["witness conflict".into()])
+    let codes = [
+        "ok",
+        "failed",
+        "nonce_lost",
+        "erased",
+        "conflict",
+        "outcome_unknown",
+        "not_found",
+        "expired",
+    ];
+    for name in codes
+        .map(|code| format!("answer {code}"))
+        .into_iter()
+        .chain(["witness conflict", "store recovery", "sweep completed: true"].map(String::from))
     {
         assert!(summary.counts.get(&name) > Some(&0), "no {name} in {summary:?}");
     }
