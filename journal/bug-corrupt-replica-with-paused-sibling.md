@@ -14,7 +14,10 @@ retries to a corrupt one after each missed heartbeat.
 
 **Cost.** None beyond that of a stopped sibling.
 
-**Open.** In some runs, also on idle cores, 1 of the 40 sessions answers `outcome_unknown` with `late`. The cause was not traced, and no fix was attempted.
-The scenario is therefore an intermittent expected failure, and still fails if over 4 sessions are not recorded.
+**A remainder.** One or two of 40 sessions still answered `late`, in 16 of 96 simulated runs. All their attempts had gone to the paused replica before it was
+silent, and at their expiry the corrupt one counted as working. An expiry at a silent replica is now a verdict if each sibling is silent too, or has sent invalid data
+during the round or 250 ms before it, and no valid signature since. Failing the round as soon as its replica is silent was rejected: the retry would
+record a failure although the pause may end within the call.
 
-**Tests.** The scenario, and `corruption::corrupt_replica_is_recorded_while_its_sibling_is_paused` in the simulator.
+**Tests.** The scenario, and in the simulator `corrupt_replica_is_recorded_while_its_sibling_is_paused` and
+`session_is_recorded_when_a_corrupt_replica_leaves_it_to_a_paused_sibling`.

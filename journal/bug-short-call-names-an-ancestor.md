@@ -1,6 +1,6 @@
 # A short call behind stalled attempts names an ancestor of the late leaf
 
-**Found by** the simulator, in seed 8237 of commit 686ee2d. Open.
+**Found by** the simulator, in seed 8237 of commit 686ee2d.
 
 **Scripts** None. It has not been tried with real processes.
 
@@ -10,13 +10,20 @@ The path is a prefix of the right one, and nothing is recorded.
 **Cause** Attempts of calls with longer timeouts fill the group's window, so the short call starts no round. Its path must come from another round's report, and none
 has ended yet. No probe runs, because the pool is not empty. Calls get the whole path once the first stalled attempt has expired.
 
-**Fix** None was built. The options were:
+**Fix** The second of these options:
 
 - A probe for a full window. A group can answer it from its pools, so it does not show a leaf that is late to sign.
-- A trace of the oldest stalled attempt, as for reserved nonces. That would work, but the coordinator traces only the holders in a reservation's record.
-  It needs a new kind of round and a budget for it, since a full window is also the normal state under overload.
+- **A trace of the oldest stalled attempt,** as for reserved nonces. A full window is also the normal state under overload, so the trigger is a gap in the child's
+  deliveries instead. That also covers a short repeat behind its own session's attempt. Signers and groups now answer a trace for any signing request.
 - Admitting the short call beyond the window, which is what the window must prevent.
 
-**Cost** None.
+A trace's path counts only if it is longer than the known one. It ends no outage: unlike a round, a trace has no verdict for a silent leaf.
 
-**Tests** `short_session_behind_stalled_attempts_names_the_leaf`, which is expected to fail. The checker is unchanged, so a random seed can still fail this way.
+A [removed link](bug-removed-link-keeps-pooled-quota.md) sent nothing, and a reserved nonce's trace went to the sibling that had taken its index. Repeats then named
+the group (`removed_address_hides_late_leaf`). That link now carries traces.
+
+**Cost** At most five traces per second and stalled child, and one entry in a set per signing request. A child of 21bc6881 answers a trace only for a reserved
+nonce, so the path ends there.
+
+**Tests** `short_session_behind_stalled_attempts_names_the_leaf`, `short_repeat_of_a_stalled_session_names_the_leaf` and
+`repeats_name_the_late_leaf_below_a_removed_address`.

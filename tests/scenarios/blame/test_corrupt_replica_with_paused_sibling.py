@@ -9,13 +9,12 @@ instead.
 import asyncio
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import Cluster, write_small_topology
 from support.http2 import create_clients, create_sessions, send_at_rate
 from support.processes import get_process, suspend_process
 
 
-@intermittent_known_issue
 def test_corrupt_replica_with_paused_sibling():
     with Cluster(write_small_topology(), "--signer-replicas", 2) as cluster:
         cluster.wait_until_signing("t")
@@ -25,9 +24,6 @@ def test_corrupt_replica_with_paused_sibling():
         outcomes = count_answers(
             asyncio.run(send_at_rate(create_clients(cluster)[0], 20, create_sessions("s", 40)))
         )
-    # The open race affects single sessions. More are a failure that the mark does not excuse.
-    recorded_count = sum(count for name, count in outcomes.items() if name.startswith("failed a:"))
-    require(recorded_count >= 36, f"outcomes of 40 sessions: {outcomes}")
     check_promise(
         not any(not outcome.startswith("failed a:") for outcome in outcomes),
         f"outcomes of 40 sessions: {outcomes}",

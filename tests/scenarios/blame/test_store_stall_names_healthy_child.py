@@ -7,7 +7,7 @@ Expected (F4): no signer is named for the store's delay. With `--control`, the s
 import time
 
 from support.api import send_long_request
-from support.assertions import IS_CONTROL, check_promise, intermittent_known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import start_thread, wait_until
 from support.link_proxy import LinkProxy
 from support.postgres import execute_sql, start_cluster, start_on_new_store, start_server
@@ -19,7 +19,6 @@ CALL_COUNT = 400
 LOCK_QUERY = "SELECT count(*) FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND granted"
 
 
-@intermittent_known_issue
 def test_store_stall_names_healthy_child() -> None:
     with start_cluster() as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")

@@ -166,6 +166,22 @@ impl Diagnoses {
         }
     }
 
+    /// Takes the path that the trace of a stalled attempt has found, unless a round has explained the stall.
+    /// A trace says nothing about silence, so it ends no outage.
+    pub(crate) fn record_stall(&mut self, suspicion: Suspicion) {
+        let Diagnosis { finding, delivered_at, .. } = self.0.entry(suspicion.child_id).or_default();
+        let known = finding.as_ref().filter(|known| known.refuted_at.is_none());
+        let known_path =
+            known.map_or(&suspicion.culprit.path[..1], |known| &known.suspicion.culprit.path);
+        let path = &suspicion.culprit.path;
+        if path.len() > known_path.len()
+            && path.starts_with(known_path)
+            && *delivered_at < Some(suspicion.found_at - suspicion.duration)
+        {
+            *finding = Some(Finding { suspicion, refuted_at: None });
+        }
+    }
+
     /// Returns the latest verdict on `child_id`, if it has delivered nothing since.
     pub(crate) fn get_current_verdict(&self, child_id: ChildId) -> Option<&Culprit> {
         let outages =

@@ -7,6 +7,8 @@ pub(crate) mod blocker_history;
 pub(crate) mod diagnoses;
 pub(crate) mod failed_rounds;
 pub(crate) mod probes;
+pub(crate) mod stall_traces;
+pub(crate) mod store_delay;
 
 use std::ops::Range;
 use std::sync::Arc;

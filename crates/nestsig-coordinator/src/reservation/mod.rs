@@ -21,6 +21,7 @@ use nestsig_wire::AttemptId;
 use nestsig_wire::report::Reason;
 
 use crate::blame::failed_rounds::FailedRounds;
+use crate::blame::store_delay::StoreDelay;
 use crate::blame::{Blame, Inquiry};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::reservation::commitment::Commitment;
@@ -53,6 +54,7 @@ pub(crate) struct Reserving {
     state: State,
     failure_count: u32,
     failed_rounds: FailedRounds,
+    store_delay: StoreDelay,
 }
 
 impl Task for Reserving {
@@ -68,7 +70,10 @@ impl Task for Reserving {
                     // Retention may have deleted the record before this call started.
                     Some(_) if !*is_linearizable => self.read_record(true, commands),
                     Some(record) => return self.match_record(&record, commands),
-                    None => self.acquire_slot(commands),
+                    None => {
+                        self.store_delay = StoreDelay(now - self.origin.opened_at);
+                        self.acquire_slot(commands)
+                    }
                 }
             }
             // A stale miss only wastes a round, since the insertion returns the earlier record.
@@ -109,7 +114,10 @@ impl Task for Reserving {
             (_, Event::Blamed(Blame::Awaited(culprit)))
                 if !culprit.as_ref().is_some_and(is_refusal) =>
             {
-                self.report_error(CallError::report_lateness(culprit), commands);
+                self.report_error(
+                    self.store_delay.report_lateness(&self.origin, culprit),
+                    commands,
+                );
             }
             (_, Event::Blamed(Blame::Verdict(culprit) | Blame::Awaited(Some(culprit)))) => {
                 let summary = "no nonce was reserved, and the ID may be repeated";
@@ -133,6 +141,7 @@ impl Reserving {
             state: State::Reading { is_linearizable: false },
             failure_count: 0,
             failed_rounds: FailedRounds::default(),
+            store_delay: StoreDelay::default(),
         }
     }
 

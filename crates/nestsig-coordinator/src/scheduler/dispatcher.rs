@@ -27,6 +27,7 @@ use super::slots::{Applicant, compute_horizon};
 use crate::blame::blocker_history::BlockerHistory;
 use crate::blame::diagnoses::Diagnoses;
 use crate::blame::probes::{Probes, compute_probe_timeout};
+use crate::blame::stall_traces::StallTraces;
 use crate::blame::{Blame, Inquiry, LeaderState, Suspicion};
 use crate::config::CoordinatorConfig;
 use crate::reservation::commitment::{AttemptKey, restore_nonces};
@@ -52,6 +53,8 @@ const MAX_TRACE_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
 const PROBE_ID: TaskId = 0;
 /// The same for a sample of the retryable failures.
 const SAMPLE_ID: TaskId = 1;
+/// The same for the trace of a stalled child.
+const STALL_TRACE_ID: TaskId = 2;
 
 pub(crate) struct Dispatcher {
     pub(crate) trees: Arc<Trees>,
@@ -68,6 +71,7 @@ pub(crate) struct Dispatcher {
     diagnoses: Diagnoses,
     blockers: BlockerHistory,
     probes: Probes,
+    stall_traces: StallTraces,
     /// With its expiry.
     diagnosis_id: Option<(AttemptId, Instant)>,
     traces: TokenBucket,
@@ -95,6 +99,7 @@ impl Dispatcher {
             diagnoses: Diagnoses::default(),
             blockers: BlockerHistory::default(),
             probes: Probes::default(),
+            stall_traces: StallTraces::default(),
             diagnosis_id: None,
             traces: TokenBucket::default(),
             sweep_at: None,
@@ -201,6 +206,11 @@ impl Dispatcher {
                 }
                 self.rounds.slots.record_progress(now, stage, progress);
             }
+            let gap = self.rounds.slots[Stage::Signing(child_id)].measure_gap(now);
+            let get_latency = || self.rounds.fanout.estimate_median_latency(&[child_id]);
+            if let Some(trace) = self.stall_traces.poll_child(now, child_id, gap, get_latency) {
+                self.rounds.trace_oldest_attempt(now, STALL_TRACE_ID, trace);
+            }
         }
         for (child_id, tree, evidence) in std::mem::take(&mut self.rounds.finished_probes) {
             self.probes.finish_probe(now, child_id, tree.id);
@@ -287,6 +297,9 @@ impl Dispatcher {
         let Some(suspicion) = suspicion else { return };
         let culprit = Culprit::new(suspicion.culprit.path.clone(), CulpritReason::Late);
         let suspicion = Suspicion { culprit, is_verdict: false, ..suspicion };
+        if id == STALL_TRACE_ID {
+            return self.diagnoses.record_stall(suspicion);
+        }
         self.diagnoses.record_suspicion(&suspicion, false);
         self.rounds.events.push_back((id, Event::Traced(Some(suspicion.culprit))));
     }

@@ -15,6 +15,7 @@ use nestsig_wire::report::is_blank_report;
 use rustc_hash::FxHashSet;
 
 use super::slots::{RoundPermit, Slots};
+use crate::blame::stall_traces::StallTrace;
 use crate::blame::{Evidence, Inquiry, RoundWait};
 use crate::reservation::check::FailedCheck;
 use crate::reservation::commitment::{Commitment, HeldCommitments, create_parts, restore_nonces};
@@ -163,9 +164,28 @@ impl Rounds {
             }
             QueryKind::Trace(attempt_id) => {
                 let round = create_round(Purpose::Trace, attempt_id);
-                self.fanout.start_trace(now, round.header, &nonces, round)
+                let is_attempt =
+                    |other: &Round| other.id == id && matches!(other.purpose, Purpose::Attempt(..));
+                self.fanout.start_trace(now, round.header, &nonces, is_attempt, round)
             }
         }
+    }
+
+    /// Asks the replica that the oldest attempt of a stalled child waits for. The result is for the task `id`.
+    pub(crate) fn trace_oldest_attempt(&mut self, now: Instant, id: TaskId, trace: StallTrace) {
+        let attempts = self.fanout.list_awaited_peers(trace.child_id).filter(|(round, _)| {
+            matches!(round.purpose, Purpose::Attempt(..))
+                && round.started_at <= trace.latest_attempt_start
+        });
+        let Some((attempt, peer)) = attempts.min_by_key(|(round, _)| round.started_at) else {
+            return;
+        };
+        let (tree, attempt_id) = (attempt.tree.clone(), attempt.header.attempt_id);
+        let round = Round {
+            started_at: now,
+            ..Round::new(id, Purpose::Trace, tree, attempt_id, trace.deadline)
+        };
+        self.fanout.forward_trace(now, round.header, peer, round);
     }
 
     /// Tells each of `overdue_ids` which child its round waits for.

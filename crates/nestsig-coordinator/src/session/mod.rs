@@ -17,6 +17,7 @@ use nestsig_node::fanout::ChildId;
 use nestsig_records::call::{Answer, CallError, ErrorCode, ResultLogger};
 use nestsig_records::records::{ReservationRecord, SessionOutcome, SessionRecord, encode_key};
 
+use crate::blame::store_delay::StoreDelay;
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::reservation::claim::{Claim, Conclusion};
 use crate::session::attempt::SessionRequest;
@@ -60,6 +61,8 @@ pub(crate) struct Session {
     /// The reservation is read together with the session's own record.
     reservation: Option<Box<StoreReply>>,
     log_result: Option<ResultLogger>,
+    /// When it stopped waiting for its batch, or for another call.
+    started_at: Instant,
 }
 
 impl Task for Session {
@@ -78,6 +81,9 @@ impl Task for Session {
         event: Event,
         commands: &mut Commands,
     ) -> Step<Answer> {
+        if let Event::Started { .. } = event {
+            self.started_at = now;
+        }
         match (&mut self.state, event) {
             (_, Event::Queued) => {
                 let session_id = &self.request.call.session_id;
@@ -98,7 +104,7 @@ impl Task for Session {
             (state, Event::Stored(reply)) if reply.is_for::<ReservationRecord>() => {
                 self.reservation = Some(Box::new(reply));
                 if matches!(state, State::ReadingReservation) {
-                    self.begin_signing(commands)?;
+                    self.begin_signing(now, commands)?;
                 }
             }
             (State::LookingUp { is_linearizable }, Event::Stored(reply)) => {
@@ -108,7 +114,7 @@ impl Task for Session {
                     Some(record) => {
                         return self.conclude(Conclusion::Found(Box::new(record)), commands);
                     }
-                    None => self.begin_signing(commands)?,
+                    None => self.begin_signing(now, commands)?,
                 }
             }
             (State::Signing(attempts), event) => {
@@ -178,6 +184,7 @@ impl Session {
         log_result: Option<ResultLogger>,
     ) -> Self {
         Self {
+            started_at: request.origin.opened_at,
             request: Arc::new(request),
             trees,
             state: State::Idle,
@@ -201,7 +208,7 @@ impl Session {
         self.state = State::LookingUp { is_linearizable };
     }
 
-    fn begin_signing(&mut self, commands: &mut Commands) -> Result<(), CallError> {
+    fn begin_signing(&mut self, now: Instant, commands: &mut Commands) -> Result<(), CallError> {
         let (request, call) = (self.request.clone(), &self.request.call);
         self.state = match (&call.nonce_id, self.reservation.take()) {
             (Some(nonce_id), Some(reply)) => {
@@ -217,7 +224,11 @@ impl Session {
                      it depends on our nonce"
                         .into()
                 })?;
-                State::Signing(PooledAttempts::start(request, commands))
+                State::Signing(PooledAttempts::start(
+                    request,
+                    StoreDelay(now - self.started_at),
+                    commands,
+                ))
             }
         };
         Ok(())

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use nestsig_node::control::hedging::{HedgeTimer, MAX_ATTEMPTS};
 use nestsig_node::fanout::ChildId;
-use nestsig_records::call::CallError;
 use nestsig_records::records::SessionOutcome;
 
 use super::attempt::{NewAttempt, SessionRequest};
 use crate::blame::failed_rounds::FailedRounds;
+use crate::blame::store_delay::StoreDelay;
 use crate::blame::{Blame, Evidence, Inquiry};
 use crate::task::{
     Command, Commands, Counter, Demand, Denial, Event, Need, Step, TreeCommand, compute_retry_delay,
@@ -40,10 +40,15 @@ pub(crate) struct PooledAttempts {
     hedge_timer: HedgeTimer,
     failed_rounds: FailedRounds,
     blocker: Option<ChildId>,
+    store_delay: StoreDelay,
 }
 
 impl PooledAttempts {
-    pub(crate) fn start(request: Arc<SessionRequest>, commands: &mut Commands) -> Self {
+    pub(crate) fn start(
+        request: Arc<SessionRequest>,
+        store_delay: StoreDelay,
+        commands: &mut Commands,
+    ) -> Self {
         let mut attempts = Self {
             hedge_timer: HedgeTimer::new(request.origin.opened_at, request.origin.round_deadline),
             request,
@@ -53,6 +58,7 @@ impl PooledAttempts {
             failure_count: 0,
             failed_rounds: FailedRounds::default(),
             blocker: None,
+            store_delay,
         };
         attempts.acquire_slot(commands);
         attempts
@@ -123,7 +129,7 @@ impl PooledAttempts {
                 return Ok(Some(SessionOutcome::Failed(vec![culprit])));
             }
             Event::Blamed(Blame::Awaited(culprit)) => {
-                return Err(CallError::report_lateness(culprit));
+                return Err(self.store_delay.report_lateness(&self.request.origin, culprit));
             }
             _ => {}
         }
@@ -132,7 +138,8 @@ impl PooledAttempts {
 
     /// Returns the child that failed the latest attempt, or for which one started late.
     pub(crate) fn find_suspect(&self) -> Option<ChildId> {
-        self.failed_rounds.get_latest_child().or(self.blocker)
+        let suspect = self.failed_rounds.get_latest_child().or(self.blocker);
+        suspect.filter(|_| !self.store_delay.is_dominant(&self.request.origin))
     }
 
     fn create_demand(&self) -> Demand {

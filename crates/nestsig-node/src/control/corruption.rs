@@ -3,6 +3,7 @@
 //! A replica's invalid data says nothing about a sibling whose own ended earlier, since that one may have
 //! been repaired. The sibling counts only if it has failed since this replica began to.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// How long invalid data stays evidence against a replica that is not asked again.
@@ -33,6 +34,13 @@ impl Corruption {
     /// Returns whether `sibling` has sent invalid data during this series, and just before its last reply.
     pub(crate) fn overlaps(&self, sibling: &Self) -> bool {
         self.first_at <= sibling.last_at && self.last_at < sibling.last_at + EVIDENCE_LIFETIME
+    }
+
+    /// Returns whether it lasted into `period`, and still holds at its end. The latest signature, which arrived
+    /// at `signed_at`, shows a repair only once it would have been found invalid.
+    pub(crate) fn covers_period(&self, period: Range<Instant>, signed_at: Option<Instant>) -> bool {
+        let expires_at = self.last_at + EVIDENCE_LIFETIME;
+        period.end < expires_at || period.start < expires_at && signed_at <= Some(self.last_at)
     }
 
     /// Returns whether all replicas keep failing in turn. This covers the retries of a distant

@@ -1,8 +1,9 @@
 //! Turns a missing, failed or invalid reply into a fault, and decides whether that is a verdict.
 //!
-//! A timeout is a verdict only if the child was silent, or said that it had answered. Nothing here judges
-//! a child by its latency. See `docs/architecture.md`.
+//! A timeout is a verdict only if the child was silent, apart from its corrupt replicas, or said that it had
+//! answered. Nothing here judges a child by its latency. See `docs/architecture.md`.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use nestsig_wire::Failure;
@@ -18,15 +19,26 @@ use crate::control::margins::MIN_BLAME_TIMEOUT;
 /// How long a replica is not asked for refills after an invalid nonce.
 const REFILL_PAUSE: Duration = Duration::from_millis(250);
 
-/// Returns the fault of a round that still lacks some of its `replies` after it was observed for `duration`.
+/// Returns the fault of a round that still lacks some of its `replies` at the end of `period`, of which it
+/// has observed `duration`.
 pub(super) fn explain_expiry(
     replicas: &ReplicaSet,
     replies: &[(PeerId, Reply)],
+    period: Range<Instant>,
     duration: Duration,
 ) -> Fault {
     let missing = replies.iter().filter(|(_, reply)| reply.is_missing());
+    let has_no_working_replica = |peer: PeerId| {
+        let has_failed = |other: &PeerId| {
+            replicas.is_silent(*other) || replicas[*other].is_corrupt_during(period.clone())
+        };
+        let peers = &replicas.get_child(peer).peers;
+        peers.contains(&peer) && replicas.is_silent(peer) && peers.iter().all(has_failed)
+    };
     let is_faulty = |(peer, reply): &&(PeerId, Reply)| {
-        matches!(reply, Reply::Dropped) || replicas.is_child_silent(*peer)
+        matches!(reply, Reply::Dropped)
+            || replicas.is_child_silent(*peer)
+            || has_no_working_replica(*peer)
     };
     if let Some((peer, _)) = missing.clone().find(is_faulty) {
         return Fault::new(Some(replicas.get_peer_name(*peer)), Reason::Timeout, false);

@@ -148,7 +148,6 @@ fn session_that_lost_a_race_for_an_untagged_holder_names_no_holder() {
 }
 
 #[test]
-#[should_panic(expected = "blames [\"ops\"], an ancestor of the faulty node, for late")]
 fn short_session_behind_stalled_attempts_names_the_leaf() {
     let simulation = &mut start_simulation(create_spec());
     let hold_requests = |delay_ms| {

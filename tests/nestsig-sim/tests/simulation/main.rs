@@ -6,6 +6,7 @@ mod checker_excuses;
 mod checkers;
 mod claims;
 mod corruption;
+mod evidence;
 mod freezes;
 mod holders;
 mod incarnations;

@@ -82,7 +82,7 @@ impl<T> RoundTable<T> {
         );
         let header = create_request_header(request_id, round.child_timeout, header);
         for &(peer, _) in &round.replies {
-            if replicas[peer].is_connected() {
+            if replicas[peer].is_connected() || replicas[peer].link.takes_traces_after_removal {
                 replicas[peer].link.outbox.push(now, &ParentRecord::Trace { header });
             }
         }
