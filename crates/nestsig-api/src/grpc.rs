@@ -70,12 +70,12 @@ pub(crate) async fn report_health(health: &HealthReporter, is_serving: bool) {
     }
 }
 
-/// Follows the store's readiness. At shutdown it ends the `Watch` calls, which would delay the exit.
+/// Follows the coordinator's availability. At shutdown it ends the `Watch` calls, which would delay the exit.
 pub(crate) async fn maintain_health(api: Api, mut health: HealthReporter) {
-    let mut readiness = api.watch_store_readiness();
+    let mut readiness = api.watch_outages();
     readiness.mark_changed();
     while api.get_shutdown_token().run_until_cancelled(readiness.changed()).await.is_some() {
-        report_health(&health, api.is_store_ready()).await;
+        report_health(&health, api.is_available()).await;
     }
     report_health(&health, false).await;
     for service_name in ["", SERVICE_NAME] {

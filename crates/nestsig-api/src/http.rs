@@ -106,7 +106,7 @@ pub(crate) fn build_router(api: Api) -> Router {
 
 /// Lets clients tell an unavailable coordinator, which they should wait out, from an overload.
 async fn report_unavailability(State(api): State<Api>, mut response: HttpResponse) -> HttpResponse {
-    if !api.is_store_ready() || api.get_shutdown_token().is_cancelled() {
+    if !api.is_available() || api.get_shutdown_token().is_cancelled() {
         response.headers_mut().insert("nestsig-unavailable", HeaderValue::from_static("true"));
     }
     response

@@ -37,7 +37,7 @@ impl Api {
     /// calls in progress are answered, for which it waits at most 3 s.
     pub async fn serve_grpc(&self, listener: Listener, shutdown: CancellationToken) {
         let health = HealthReporter::new();
-        grpc::report_health(&health, self.is_store_ready()).await;
+        grpc::report_health(&health, self.is_available()).await;
         let router = grpc::build_router(self.clone(), health.clone());
         tokio::join!(
             grpc::maintain_health(self.clone(), health),

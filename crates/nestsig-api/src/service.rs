@@ -53,7 +53,14 @@ struct Shared {
     unlisted_pools: Pools,
     query_permits: Arc<Semaphore>,
     shutdown: CancellationToken,
-    is_store_ready: watch::Sender<bool>,
+    outages: watch::Sender<Outages>,
+}
+
+/// The reasons for which clients should prefer another coordinator.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Outages {
+    lacks_store: bool,
+    is_isolated: bool,
 }
 
 impl Api {
@@ -74,7 +81,7 @@ impl Api {
             unlisted_pools: Pools::for_unlisted_identities(),
             query_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT as usize)),
             shutdown: CancellationToken::new(),
-            is_store_ready: watch::Sender::new(true),
+            outages: watch::Sender::default(),
         }))
     }
 
@@ -86,7 +93,14 @@ impl Api {
     /// Tells clients whether the record store is reachable. While it is not, they move their
     /// calls to other coordinators, or hold them until one is ready.
     pub fn set_store_ready(&self, is_ready: bool) {
-        self.0.is_store_ready.send_replace(is_ready);
+        self.0.outages.send_modify(|outages| outages.lacks_store = !is_ready);
+    }
+
+    /// Tells clients in the same way whether only other coordinators can sign.
+    pub fn set_isolated(&self, is_isolated: bool) {
+        self.0.outages.send_if_modified(|outages| {
+            std::mem::replace(&mut outages.is_isolated, is_isolated) != is_isolated
+        });
     }
 
     /// Appends the sessions' durations, and the errors by client and by culprit.
@@ -94,12 +108,12 @@ impl Api {
         self.0.metrics.collect_metrics(metrics);
     }
 
-    pub(crate) fn is_store_ready(&self) -> bool {
-        *self.0.is_store_ready.borrow()
+    pub(crate) fn is_available(&self) -> bool {
+        *self.0.outages.borrow() == Outages::default()
     }
 
-    pub(crate) fn watch_store_readiness(&self) -> watch::Receiver<bool> {
-        self.0.is_store_ready.subscribe()
+    pub(crate) fn watch_outages(&self) -> watch::Receiver<Outages> {
+        self.0.outages.subscribe()
     }
 
     pub(crate) fn find_client(&self, identity: &Identity) -> Result<Arc<Client>, Error> {

@@ -59,7 +59,7 @@ impl Stream for ReplyStream {
         }
         // Read last, so that a batch with a rejection caused by shutdown says `draining`.
         let draining = self.api.get_shutdown_token().is_cancelled();
-        let store_unavailable = !self.api.is_store_ready();
+        let store_unavailable = !self.api.is_available();
         Poll::Ready(Some(Ok(ReplyBatch { replies, draining, store_unavailable })))
     }
 }

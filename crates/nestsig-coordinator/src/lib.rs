@@ -7,6 +7,7 @@
 mod access;
 mod blame;
 mod config;
+mod connectivity;
 mod durability;
 mod peers;
 pub mod reservation;
@@ -43,6 +44,7 @@ use nestsig_wire::machine::{Action, Event, Metric, StateMachine, start_batch_job
 
 use self::blame::{Blame, Inquiry};
 pub use self::config::{CoordinatorConfig, TreeConfig};
+use self::connectivity::Connectivity;
 use self::durability::RollbackDetector;
 pub use self::durability::expiry::{has_nonce_id_ended, select_expired_keys};
 use self::durability::store_queue::{Requesters, StoreQueue, StoreReply, StoreRequest};
@@ -70,8 +72,8 @@ use self::task::{CheckResult, Command, Commands, Counter, Event as TaskEvent, Ta
 use self::task_table::{PendingCall, TaskTable};
 use self::timer_batches::TimerBatches;
 
-/// How long after start-up a child that supplies no nonces keeps the coordinator unready. Later the
-/// coordinator is ready regardless, since other trees and all recorded sessions still work.
+/// How long after start-up a child that supplies no nonces keeps the coordinator unready. Later
+/// [`Connectivity`] decides, since other trees and all recorded sessions still work.
 const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// A repeat waits again for a claim that more than this many have followed.
 const MAX_EXPIRED_CLAIM_COUNT: usize = 65_536;
@@ -110,6 +112,7 @@ pub struct Coordinator {
     commands: Commands,
     detector: RollbackDetector<StoreCaller>,
     peers: PeerStatuses,
+    connectivity: Connectivity,
     /// The attempt IDs of the claims that a task has abandoned or seen time out.
     expired_claims: RecentSet<AttemptId, MAX_EXPIRED_CLAIM_COUNT>,
     /// The times of the first and the latest `advance`.
@@ -136,6 +139,7 @@ impl Coordinator {
             commands: Commands::new(),
             detector: RollbackDetector::new(hash_parts("nestsig/rollback-detector", &[&seed])),
             peers: PeerStatuses::default(),
+            connectivity: Connectivity::default(),
             expired_claims: RecentSet::default(),
             uptime: None,
             has_started_up: false,
@@ -312,6 +316,11 @@ impl Coordinator {
     pub fn record_logged_results(&mut self, now: Instant, task_ids: Vec<TaskId>) {
         self.queue_events(task_ids, || TaskEvent::ResultLogged);
         self.deliver_queued_events(now);
+    }
+
+    /// Returns whether its links let it sign in no tree, while those of a peer do. Clients should avoid it.
+    pub fn is_isolated(&self) -> bool {
+        self.connectivity == Connectivity::Isolated
     }
 
     /// Ends the calls of a closed connection that only wait for another call's session. Its other
@@ -695,8 +704,17 @@ impl StateMachine for Coordinator {
         self.timers.drop_unneeded(|id| self.tasks.contains_task(id));
 
         let fanout = &mut self.dispatcher.rounds.fanout;
-        if fanout.run_heartbeats(now, self.peers.has_missing_replica(now)) {
+        let has_missed_tick = fanout.run_heartbeats(now, self.peers.has_missing_replica(now));
+        if has_missed_tick {
             self.peers.report_statuses(now, fanout);
+        }
+        if has_missed_tick || self.connectivity != Connectivity::Sufficient {
+            self.connectivity = Connectivity::assess_links(
+                now,
+                &self.dispatcher.trees,
+                fanout.replicas(),
+                &self.peers,
+            );
         }
         fanout.flush_links(now, true, actions);
         self.submit_store_operations(now);
@@ -720,7 +738,11 @@ impl StateMachine for Coordinator {
     }
 
     fn is_ready(&self) -> bool {
-        self.has_started_up && self.is_store_ready && self.detector.is_ready() && !self.is_draining
+        self.connectivity == Connectivity::Sufficient
+            && self.has_started_up
+            && self.is_store_ready
+            && self.detector.is_ready()
+            && !self.is_draining
     }
 
     fn begin_shutdown(&mut self, _now: Instant) {

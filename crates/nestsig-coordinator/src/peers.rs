@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
-use nestsig_node::fanout::Fanout;
+use nestsig_node::fanout::{ChildId, Fanout, ReplicaSet};
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_wire::reservation_id::ReplicaTag;
 use rustc_hash::FxHashSet;
@@ -16,6 +16,8 @@ use rustc_hash::FxHashSet;
 pub const PEER_STATUS_INTERVAL: Duration = Duration::from_millis(50);
 /// An older status counts as no answer.
 const STATUS_LIFETIME: Duration = Duration::from_millis(200);
+/// The round trip to a distant replica makes it miss up to this many ticks per heartbeat.
+const MAX_HEALTHY_TICK_COUNT: u32 = 9;
 const FORMAT_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 5;
 const ENTRY_BYTES: usize = 6;
@@ -53,12 +55,25 @@ impl PeerStatuses {
     pub(crate) fn report_statuses<T>(&self, now: Instant, fanout: &mut Fanout<T>) {
         for entries in self.list_current(now) {
             fanout.record_peer_report(|child_name, index| {
-                let (tag, (entries, _)) =
-                    (compute_tag(child_name, index), entries.as_chunks::<ENTRY_BYTES>());
-                let entry = entries.iter().find(|entry| entry.starts_with(&tag));
-                entry.map_or(0, |[.., high, low]| u16::from_be_bytes([*high, *low]).into())
+                find_missed_ticks(entries, child_name, index)
             });
         }
+    }
+
+    /// Lists for each peer, by [`ChildId`], whether a replica of that child answers it.
+    pub(crate) fn list_reached_children(
+        &self,
+        now: Instant,
+        replicas: &ReplicaSet,
+    ) -> impl Iterator<Item = Vec<bool>> {
+        self.list_current(now).map(move |entries| {
+            let is_reached = |child_id| {
+                let name = replicas.get_child_name(child_id);
+                (0..replicas.count_replicas(child_id))
+                    .any(|index| find_missed_ticks(entries, name, index) <= MAX_HEALTHY_TICK_COUNT)
+            };
+            (0..replicas.count_children()).map(ChildId).map(is_reached).collect()
+        })
     }
 
     fn list_current(&self, now: Instant) -> impl Iterator<Item = &Bytes> {
@@ -98,6 +113,13 @@ pub(crate) fn collect_replica_tags(
         (now.checked_sub(*age).unwrap_or(now), collect_tags(status))
     };
     statuses.iter().map(convert_status).collect()
+}
+
+fn find_missed_ticks(entries: &[u8], child_name: &str, replica_index: usize) -> u32 {
+    let (tag, (entries, _)) =
+        (compute_tag(child_name, replica_index), entries.as_chunks::<ENTRY_BYTES>());
+    let entry = entries.iter().find(|entry| entry.starts_with(&tag));
+    entry.map_or(0, |[.., high, low]| u16::from_be_bytes([*high, *low]).into())
 }
 
 /// Coordinators may reach one replica under different addresses, so the tag has none.

@@ -34,6 +34,7 @@ use crate::tree_history::TreeHistory;
 
 /// Threads for the API servers and the store's network traffic.
 const MAX_SERVER_THREADS: usize = 4;
+const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn run(config_path: PathBuf) -> Result<()> {
     disable_core_dumps()?;
@@ -94,6 +95,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     let checked_store = CheckedStore::new(store.clone(), handle.clone());
     store_tasks.spawn(checked_store.clone().maintain_records(initial.store.get_retention_period()));
     store_tasks.spawn(CancellationReplay::new(checked_store, handle.clone()).run_passes());
+    tokio::spawn(forward_isolation(handle.clone(), api.clone()));
     let stop_servers = start_servers(
         &api,
         Listener::bind(initial.grpc_listen, &credentials)?,
@@ -184,6 +186,13 @@ fn create_api(
         }));
     };
     Api::new(forward_event, audit_sink, &config.clients)
+}
+
+async fn forward_isolation(handle: Handle<Coordinator>, api: Api) {
+    while let Some(is_isolated) = handle.call_machine(|machine, _| machine.is_isolated()).await {
+        api.set_isolated(is_isolated);
+        tokio::time::sleep(ISOLATION_POLL_INTERVAL).await;
+    }
 }
 
 /// Returns a future that stops both servers and waits for the calls in progress.

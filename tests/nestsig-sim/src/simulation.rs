@@ -181,6 +181,15 @@ impl Simulation {
         }
     }
 
+    /// Returns whether the process of `name` with the index `replica` runs, and reports that it is ready.
+    pub fn is_ready(&self, name: &str, replica: usize) -> bool {
+        let mut processes = self
+            .processes
+            .iter()
+            .filter(|process| process.name == name && process.replica == replica);
+        processes.any(|process| process.driver.as_ref().is_some_and(|driver| driver.is_ready()))
+    }
+
     /// Returns the name and replica index of every configured process.
     pub fn list_replicas(&self) -> Vec<(String, usize)> {
         self.cluster.list_replicas()

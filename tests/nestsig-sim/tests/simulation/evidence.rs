@@ -93,3 +93,32 @@ fn repeats_name_the_late_leaf_below_a_removed_address() {
         }
     }
 }
+
+#[test]
+fn coordinator_is_not_ready_while_only_its_peers_can_sign() {
+    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+    // Every tree needs `ops`.
+    simulation.cut_link(COORDINATOR, 2, "ops");
+    let call = Call::Sign(simulation.create_sign_call("small"));
+    simulation.submit_to_replica(2, call);
+    simulation.run_for(Duration::from_secs(3));
+    let readiness = [0, 1, 2].map(|replica| simulation.is_ready(COORDINATOR, replica));
+    assert_eq!(readiness, [true, true, false]);
+}
+
+#[test]
+fn coordinators_that_all_lack_a_child_are_ready_until_they_lack_every_child() {
+    for count in [1, 3] {
+        let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, count));
+        let count_ready = |simulation: &mut Simulation| {
+            simulation.run_for(Duration::from_secs(3));
+            (0..count).filter(|replica| simulation.is_ready(COORDINATOR, *replica)).count()
+        };
+        for (child, expected) in [("ops", count), ("desk", count), ("compliance", 0)] {
+            simulation.inject_fault(child, 0, Fault::Crash);
+            assert_eq!(count_ready(simulation), expected, "without {child}");
+        }
+        simulation.clear_faults("ops", 0);
+        assert_eq!(count_ready(simulation), count);
+    }
+}
