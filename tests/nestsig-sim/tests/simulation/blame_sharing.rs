@@ -140,7 +140,7 @@ fn pause_of_the_coordinator_is_evidence_against_no_child() {
 #[test]
 fn repeat_that_ends_before_its_session_names_the_missing_subtree() {
     for (fault, path) in
-        [(Fault::Crash, LEAF_PATH), (Fault::Dishonest(Misbehavior::EvasiveWithholding), "desk")]
+        [(Fault::Crash, LEAF_PATH), (Fault::Dishonest(Misbehavior::EvasiveWithholding), LEAF_PATH)]
     {
         let simulation = &mut start_simulation(create_distant_spec(100, false));
         simulation.inject_fault("team-1", 0, fault);
