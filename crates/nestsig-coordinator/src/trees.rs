@@ -145,6 +145,11 @@ impl Trees {
         &self.child_ids
     }
 
+    /// Returns the children of each tree.
+    pub(crate) fn list_children(&self) -> impl Iterator<Item = &[ChildId]> {
+        self.by_name.values().map(|tree| &*tree.child_ids)
+    }
+
     /// Returns the tree `name` if `caller` may use it.
     pub(crate) fn find_tree(&self, caller: &Caller, name: &str) -> Result<Arc<Tree>, CallError> {
         check_tree_access(caller, name)?;
