@@ -42,6 +42,11 @@ impl ReservedReplies {
         self.replies.values().flatten().all(BTreeMap::is_empty)
     }
 
+    pub(super) fn count_signatures(&self) -> usize {
+        let replies = self.replies.values().flatten().flat_map(BTreeMap::values);
+        replies.filter(|reply| reply.signature.is_some()).count()
+    }
+
     /// Notes the request that has consumed the nonce `key`.
     pub(super) fn start_request(
         &mut self,

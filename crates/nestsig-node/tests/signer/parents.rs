@@ -221,6 +221,22 @@ fn cordoned_signer_refuses_only_new_reservations() {
 }
 
 #[test]
+fn cordoned_signer_counts_a_kept_reply_until_its_cancellation() {
+    let mut network = Network::start();
+    let attempt_id = create_reservation_attempt(ClientTag::new(1), &[1; 32], 1);
+    let header = RequestHeader { attempt_id, ..network.create_header() };
+    network.send_records(&[ParentRecord::Commit { header, is_reserved: true }]);
+    let Some(Reply::Nonce(reserved)) = network.get_reply(header.request_id) else {
+        panic!("no nonce")
+    };
+    network.signer.set_cordoned(network.now, true);
+    assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);
+    assert_eq!(read_metric(&network.signer, "issued_nonces", "reserved"), 1.0);
+    network.send_records(&[ParentRecord::Cancel { attempt_id }]);
+    assert_eq!(read_metric(&network.signer, "issued_nonces", "reserved"), 0.0);
+}
+
+#[test]
 fn client_cannot_take_the_whole_reserved_quota() {
     let mut network = Network::start();
     network.signer.set_enrollments(network.enrollments.clone(), 1);
