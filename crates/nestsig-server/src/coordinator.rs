@@ -49,6 +49,8 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     let audit_key = read_audit_key(&initial)?;
     let mut coordinator =
         create_machine(&initial).with_context(|| config_path.display().to_string())?;
+    let tree_history = TreeHistory::new(initial.get_tree_history_path(&config_path));
+    tree_history.check_names(&initial)?;
     let audit_log = initial.audit_log.as_ref().map(AuditLog::open).transpose()?;
     let spool_path = CoordinatorConfig::get_audit_spool_path(&config_path);
     ensure!(
@@ -62,7 +64,6 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
         () = signals.wait_for_shutdown() => return Ok(()),
     };
 
-    let tree_history = TreeHistory::new(initial.get_tree_history_path(&config_path));
     tree_history.restore_trees(&initial, &mut coordinator);
     tree_history.record_trees(&initial);
 
@@ -127,6 +128,7 @@ pub fn check_coordinator(config: &CoordinatorConfig, config_path: &Path) -> Resu
     create_machine(config)?;
     files::check_file_path(&config.get_tree_history_path(config_path))
         .context("tree_history_file")?;
+    TreeHistory::new(config.get_tree_history_path(config_path)).check_names(config)?;
     let StoreConfig::Postgres { url_file, .. } = &config.store else { return Ok(Vec::new()) };
     let postgres_config = crate::store_settings::build_postgres_config(&config.store)?;
     postgres_config.check_settings().with_context(|| url_file.display().to_string())
@@ -243,6 +245,7 @@ impl NodeHost for CoordinatorHost {
         if self.initial.store.copy_fixed_settings() != config.store.copy_fixed_settings() {
             tracing::warn!(field = "store", "this change takes effect only on a restart");
         }
+        self.tree_history.check_names(&config)?;
         let mut machine_config = build_machine_config(&config, self.audit_key.clone())?;
         machine_config.store.coordinator_name = self.initial.node.name.as_str().into();
         machine_config.store.store_name = self.initial.store.get_name().into();

@@ -2,12 +2,14 @@
 //!
 //! A session's record has neither its tree's key nor its selector, so a repeat can be compared with it only
 //! under the tree that signed. The file has one line of JSON per definition, and only grows.
+//! Clients are granted records by their tree's name, so a name never gets a second definition.
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use nestsig_config::{CoordinatorConfig, HexBytes, Name};
 use nestsig_coordinator::Coordinator;
 use nestsig_host::settings::parse_key;
@@ -20,7 +22,7 @@ struct Definition {
     child_keys: BTreeSet<HexBytes<33>>,
 }
 
-/// Its errors are only logged, since a coordinator must start on a full disk.
+/// Its I/O errors are only logged, since a coordinator must start on a full disk.
 pub(crate) struct TreeHistory {
     path: PathBuf,
 }
@@ -42,6 +44,23 @@ impl TreeHistory {
                 Some((tree.as_str().into(), GroupKey::new(keys).ok()?))
             });
         coordinator.add_former_trees(former_trees);
+    }
+
+    /// Fails if `config` gives a recorded name to other children. A definition that is recorded itself passes,
+    /// since release 21bc6881 accepted that.
+    pub(crate) fn check_names(&self, config: &CoordinatorConfig) -> Result<()> {
+        let recorded = self.read_definitions().inspect_err(|error| self.log_error(error));
+        let recorded = BTreeSet::from_iter(recorded.into_iter().flatten());
+        let names = BTreeSet::from_iter(recorded.iter().map(|definition| &definition.tree));
+        for Definition { tree, .. } in list_definitions(config).difference(&recorded) {
+            ensure!(
+                !names.contains(tree),
+                "trees.{tree}: an earlier tree with other children had this name, and its records would be \
+                 shared; use a new name, or if that tree was never used, delete its line in {}",
+                self.path.display()
+            );
+        }
+        Ok(())
     }
 
     /// Appends the definitions of `config` that the file lacks.

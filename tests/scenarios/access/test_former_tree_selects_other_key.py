@@ -13,7 +13,7 @@ from support.api import describe_answer, sign_as
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.commands import run_nestsig
-from support.config import get_config_path
+from support.config import get_config_path, record_trees
 from support.processes import restart_and_wait
 
 TOPOLOGY = write_topology(list("abc"), {}, {"old": ["a", "b", "c"], "t": ["a", "b"]})
@@ -28,6 +28,7 @@ def test_former_tree_selects_other_key(definition):
         key, config_path = session["public_key"], get_config_path(coordinator)
         if not IS_CONTROL:
             config_path.write_text(re.sub(r"(?m)^old = .*\n", definition, config_path.read_text()))
+        record_trees(config_path)
         restart_and_wait(cluster, coordinator)
         settings = json.loads(cluster.cluster_file.read_text())
         del settings["trees"]

@@ -9,6 +9,7 @@ import json
 
 from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
+from support.config import record_trees
 from support.deployment import Deployment
 
 STOP_SCRIPT = (
@@ -19,7 +20,6 @@ RENAME_SCRIPT = """
 nestsig tree create --dir coordinator --name treasury --output ../public/treasury.invitation \
     --child ../public/alice.toml --child ../public/bob.toml
 sed -i 's/^custody = /legacy = /; s/^treasury = /custody = /' coordinator/config.toml
-kill -HUP "$(cat coordinator.pid)"
 """
 
 
@@ -46,6 +46,8 @@ def test_runbook_backup_omits_tree_history():
         )
         reload_count = read_metric("nestsig_config_reloads_total")
         run_script(RENAME_SCRIPT)
+        record_trees(deployment.root / "operator/coordinator/config.toml")
+        run_script('kill -HUP "$(cat coordinator.pid)"')
         require(
             wait_until(lambda: read_metric("nestsig_config_reloads_total") > reload_count, 10)
             and not read_metric("nestsig_config_reload_failed"),

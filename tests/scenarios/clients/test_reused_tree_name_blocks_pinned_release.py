@@ -11,7 +11,7 @@ import dataclasses
 import nestsig
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
-from support.config import get_config_path, replace_text
+from support.config import get_config_path, record_trees, replace_text
 from support.processes import reload_process
 from support.python_client import create_client
 
@@ -25,6 +25,7 @@ def test_reused_tree_name_blocks_pinned_release():
         [coordinator], name = cluster.find_processes("coordinator"), "v" if IS_CONTROL else "t"
         replace_text(get_config_path(coordinator), '\nt = ["a", "b"]', "")
         replace_text(get_config_path(coordinator), "\nu = [", f"\n{name} = [")
+        record_trees(get_config_path(coordinator))
         require(reload_process(coordinator), "the reload failed")
         settings = nestsig.Cluster.load(cluster.cluster_file)
         results = []

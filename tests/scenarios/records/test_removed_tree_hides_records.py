@@ -9,7 +9,7 @@ import re
 from support.api import get_error_code
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
-from support.config import get_config_path
+from support.config import get_config_path, record_trees
 from support.processes import reload_config, restart_and_wait
 
 CLIENT_TREES = 'trees = ["t"]\nremoved_trees = ["old"]\n'
@@ -57,6 +57,7 @@ def test_removed_tree_hides_records():
         if not IS_CONTROL:
             text = re.sub(r"(?m)^t = .*\n", 't = ["a", "b"]\nold = ["a", "c"]\n', text)
             text = text.replace(CLIENT_TREES, "")
+            record_trees(get_config_path(coordinator), text)
             require(reload_config(coordinator, text), "the second reload failed")
         answer = sign("kept", expected_public_key=session["public_key"])
         check_promise(answer == session, f"with other children, the repeat answers {answer}")

@@ -12,7 +12,7 @@ from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import Cluster, write_topology
-from support.config import get_config_path, replace_text
+from support.config import get_config_path, record_trees, replace_text
 from support.processes import reload_process
 
 
@@ -40,6 +40,7 @@ def test_reused_tree_name_changes_funding_key():
             '\nt = ["a", "b"]',
             f'\nt = {json.dumps(children)}\nold = ["a", "b"]',
         )
+        record_trees(get_config_path(coordinator))
         reload_process(coordinator)
         answer = cluster.send_request("GET", "/v1/nonces/n")
         expected, actual = reservation["funding_key"], answer.get("funding_key")

@@ -11,7 +11,7 @@ from support.api import count_answers, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, create_completions
 from support.cluster import Cluster, write_topology
-from support.config import get_config_path, replace_text
+from support.config import get_config_path, record_trees, replace_text
 from support.processes import reload_process
 
 NONCE_IDS = [f"n{index}" for index in range(20)]
@@ -28,6 +28,7 @@ def test_reused_tree_name_loses_reservations():
         config_path = get_config_path(coordinator)
         original_text = config_path.read_text()
         replace_text(config_path, '\nt = ["a", "b"]', '\nt = ["a", "c"]\nold = ["a", "b"]')
+        record_trees(get_config_path(coordinator))
         reload_process(coordinator)
         states = None if IS_CONTROL else count_states(cluster, NONCE_IDS, 2)
         config_path.write_text(original_text)

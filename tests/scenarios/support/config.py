@@ -1,6 +1,7 @@
 """Reads and edits the files of a node."""
 
 import contextlib
+import json
 import shutil
 import tomllib
 from pathlib import Path
@@ -18,6 +19,17 @@ def get_store_directory(process):
         Path(process["data_dir"])
         / tomllib.loads(get_config_path(process).read_text())["store"]["directory"]
     )
+
+
+def record_trees(config_path, text=None):
+    """Add the trees of a coordinator's configuration to its history, as release 21bc6881 did even
+    for a reused name. `text` replaces the file's contents."""
+    config = tomllib.loads(text or config_path.read_text())
+    keys = {child["name"]: child["key"] for child in config["children"]}
+    with open(config_path.with_name("trees.store.bookmark"), "a") as history:
+        for tree, names in config["trees"].items():
+            definition = {"tree": tree, "child_keys": [keys[name] for name in names]}
+            print(json.dumps(definition), file=history)
 
 
 def get_listen_address(process):
