@@ -232,6 +232,7 @@ fn cordoned_signer_counts_a_kept_reply_until_its_cancellation() {
     network.signer.set_cordoned(network.now, true);
     assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);
     assert_eq!(read_metric(&network.signer, "issued_nonces", "reserved"), 1.0);
+    let attempt_id = nestsig_wire::reservation_id::get_attempt_family(&attempt_id);
     network.send_records(&[ParentRecord::Cancel { attempt_id }]);
     assert_eq!(read_metric(&network.signer, "issued_nonces", "reserved"), 0.0);
 }
