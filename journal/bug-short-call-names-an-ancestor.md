@@ -17,6 +17,10 @@ has ended yet. No probe runs, because the pool is not empty. Calls get the whole
   deliveries instead. That also covers a short repeat behind its own session's attempt. Signers and groups now answer a trace for any signing request.
 - Admitting the short call beyond the window, which is what the window must prevent.
 
+A first version traced every such gap, and so also a signer whose batches are slow under overload. Over eight simulated seeds at ten times a capacity of 50/s, it signed 42 to
+52/s, against 38 to 52/s without traces. Each trace costs the overloaded leaf a sealed report, and its answer waited behind that leaf's queue. Requiring any call
+that ends before the attempt still traced for the old waiters of an overload. A trace now needs a session with a shorter timeout, so equal timeouts cause none.
+
 A trace's path counts only if it is longer than the known one. It ends no outage: unlike a round, a trace has no verdict for a silent leaf.
 
 A [removed link](bug-removed-link-keeps-pooled-quota.md) sent nothing, and a reserved nonce's trace went to the sibling that had taken its index. Repeats then named

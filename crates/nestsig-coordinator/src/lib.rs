@@ -292,6 +292,9 @@ impl Coordinator {
         let round_deadline = received_at + compute_tree_timeout(timeout);
         let unix_time = self.store.log.unix_time;
         let origin = Origin { caller, opened_at: received_at, unix_time, round_deadline };
+        if session_hash.is_some() {
+            self.dispatcher.stall_traces.record_session(&origin);
+        }
         let result = match self.route_call(call, origin, log_result) {
             Ok(Route::Task(task, tree_id, bytes)) => {
                 if let Some(permit) = self.tasks.memory.acquire_permit(client, tree_id, bytes) {

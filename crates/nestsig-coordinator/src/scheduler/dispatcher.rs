@@ -71,7 +71,7 @@ pub(crate) struct Dispatcher {
     diagnoses: Diagnoses,
     blockers: BlockerHistory,
     probes: Probes,
-    stall_traces: StallTraces,
+    pub(crate) stall_traces: StallTraces,
     /// With its expiry.
     diagnosis_id: Option<(AttemptId, Instant)>,
     traces: TokenBucket,
@@ -208,8 +208,10 @@ impl Dispatcher {
             }
             let gap = self.rounds.slots[Stage::Signing(child_id)].measure_gap(now);
             let get_latency = || self.rounds.fanout.estimate_median_latency(&[child_id]);
-            if let Some(trace) = self.stall_traces.poll_child(now, child_id, gap, get_latency) {
-                self.rounds.trace_oldest_attempt(now, STALL_TRACE_ID, trace);
+            if let Some(trace) = self.stall_traces.poll_child(now, child_id, gap, get_latency)
+                && self.rounds.trace_oldest_attempt(now, STALL_TRACE_ID, &trace)
+            {
+                self.stall_traces.record_start(&trace);
             }
         }
         for (child_id, tree, evidence) in std::mem::take(&mut self.rounds.finished_probes) {

@@ -171,14 +171,21 @@ impl Rounds {
         }
     }
 
-    /// Asks the replica that the oldest attempt of a stalled child waits for. The result is for the task `id`.
-    pub(crate) fn trace_oldest_attempt(&mut self, now: Instant, id: TaskId, trace: StallTrace) {
+    /// Asks the replica that a stalled child's oldest attempt waits for, if a session has less time than that
+    /// attempt. Returns whether it has asked. The result is for the task `id`.
+    pub(crate) fn trace_oldest_attempt(
+        &mut self,
+        now: Instant,
+        id: TaskId,
+        trace: &StallTrace,
+    ) -> bool {
         let attempts = self.fanout.list_awaited_peers(trace.child_id).filter(|(round, _)| {
-            matches!(round.purpose, Purpose::Attempt(..))
-                && round.started_at <= trace.latest_attempt_start
+            let Purpose::Attempt(attempt, _) = &round.purpose else { return false };
+            round.started_at <= trace.latest_attempt_start
+                && round.header.deadline - attempt.request.origin.opened_at > trace.min_tree_timeout
         });
         let Some((attempt, peer)) = attempts.min_by_key(|(round, _)| round.started_at) else {
-            return;
+            return false;
         };
         let (tree, attempt_id) = (attempt.tree.clone(), attempt.header.attempt_id);
         let round = Round {
@@ -186,6 +193,7 @@ impl Rounds {
             ..Round::new(id, Purpose::Trace, tree, attempt_id, trace.deadline)
         };
         self.fanout.forward_trace(now, round.header, peer, round);
+        true
     }
 
     /// Tells each of `overdue_ids` which child its round waits for.
