@@ -20,3 +20,6 @@ can still be stopped by another of that release.
 
 **Tests** Both scenarios, and in `nestsig-raft`: `caller_of_another_store_stops_nobody`, `reported_conflict_stops_the_caller_only_within_its_store`,
 `reopen_refuses_the_directory_of_another_store` and `store_init_is_advised_only_if_every_directory_is_empty`.
+
+**Later** The caller's question and its test, `reported_conflict_stops_the_caller_only_within_its_store`, were deleted. Members refuse the
+protocol version of 8f30687, and every newer receiver compares the store ID before it reports a conflict.

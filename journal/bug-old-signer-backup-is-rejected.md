@@ -12,4 +12,4 @@
 
 **Cost** None.
 
-**Tests** The scenario, which needs a build of `8f30687`.
+**Tests** The scenario, on a backup that `8f30687` wrote.

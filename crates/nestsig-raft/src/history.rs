@@ -100,7 +100,7 @@ impl ForkDetector {
     }
 
     /// Returns whether `store_id` is known, and is this member's.
-    pub(crate) fn is_same_store(&self, store_id: Option<StoreId>) -> bool {
+    fn is_same_store(&self, store_id: Option<StoreId>) -> bool {
         store_id.is_some() && store_id.as_ref() == self.store_id.get()
     }
 

@@ -17,7 +17,7 @@ use super::message::{
 };
 use crate::config::{MemberAddresses, MemberId};
 use crate::error::{ReplicationError, Result};
-use crate::history::{ForkDetector, History};
+use crate::history::ForkDetector;
 use crate::quorum_pair::FollowerVote;
 use crate::storage::StoreId;
 use crate::types::{Membership, decode, encode, get_addresses};
@@ -88,18 +88,9 @@ impl Peers {
         requests: impl Stream<Item = Request> + Send + 'static,
         follower: Option<FollowerVote>,
     ) -> Result<BoxStream<'static, Result<Response>>> {
-        let extension = follower.map(Extension::FollowerVote).or_else(|| {
+        let mut extension = follower.map(Extension::FollowerVote).or_else(|| {
             Some(Extension::History(self.fork_detector.as_ref()?.history.lock().clone()))
         });
-        self.open_stream_with_extension(target_id, requests, extension).await
-    }
-
-    async fn open_stream_with_extension(
-        &self,
-        target_id: MemberId,
-        requests: impl Stream<Item = Request> + Send + 'static,
-        mut extension: Option<Extension>,
-    ) -> Result<BoxStream<'static, Result<Response>>> {
         let address = self.get_addresses().remove(&target_id).ok_or_else(|| {
             ReplicationError::Unavailable(format!("member {target_id} has no known address"))
         })?;
@@ -126,14 +117,6 @@ impl Peers {
         if let (Err(ReplicationError::Diverged(reason)), Some(detector)) =
             (&response, &self.fork_detector)
         {
-            // A member of release 8f30687 compares histories even before it has read its store ID.
-            let store_id =
-                run_with_timeout(STATUS_TIMEOUT, self.request_store_id(target_id)).await?;
-            if !detector.is_same_store(store_id) {
-                return Err(ReplicationError::Unavailable(format!(
-                    "member {target_id} has a conflicting history, and lacks this member's store ID"
-                )));
-            }
             return Err(ReplicationError::from_unavailable(
                 detector.report_divergence(reason.clone()),
             ));
@@ -141,17 +124,6 @@ impl Peers {
         // Dropping an HTTP/2 stream before its end resets it.
         responses.next().await;
         response
-    }
-
-    /// Sends an empty history, which conflicts with none. A diverged member answers no call without one.
-    async fn request_store_id(&self, target_id: MemberId) -> Result<Option<StoreId>> {
-        let requests = stream::once(ready(Request::GetStatus));
-        let extension = Some(Extension::History(History::default()));
-        let mut responses = self.open_stream_with_extension(target_id, requests, extension).await?;
-        match responses.next().await {
-            Some(Ok(Response::Status(status))) => Ok(status.store_id),
-            _ => Ok(None),
-        }
     }
 
     pub(crate) async fn send_request(

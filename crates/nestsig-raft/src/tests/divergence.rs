@@ -2,22 +2,15 @@
 
 use std::sync::Arc;
 
-use futures::StreamExt;
 use nestsig_store::testing::{RecordWrites, generate_entry, wait_until};
 use nestsig_store::{Consistency, Entry, RecordStore};
 use nestsig_store_rocksdb::Durability;
 
 use super::cluster::{Cluster, DiskImage};
-use crate::error::{ReplicationError, Result};
 use crate::history::ForkDetector;
 use crate::member::Member;
-use crate::network::Handler;
-use crate::network::message::{Envelope, Extension, Phase, Request, Response, Status};
-use crate::network::peers::Peers;
-use crate::simulation::network::{Endpoint, create_addresses};
-use crate::storage::StoreId;
+use crate::simulation::network::create_addresses;
 use crate::storage::disk::Change;
-use crate::types::{decode_prefix, encode};
 use crate::{MemberId, initialize_store};
 
 /// Checks that member 0 stops, keeps `entry`, and refuses calls even after a restart in isolation.
@@ -102,7 +95,7 @@ async fn caller_of_another_store_stops_nobody() {
     let error = member.peers.get_status(0).await.err().unwrap();
     assert!(error.to_string().contains("different runs of `nestsig store init`"), "{error}");
 
-    // A starting member of release 8f30687 sends its history without its store ID.
+    // A history without a store ID is no evidence of a fork either.
     let detector = Arc::<ForkDetector>::default();
     *detector.history.lock() = member.fork_detector.history.lock().clone();
     let peers = cluster.create_peers().with_fork_detector(detector.clone());
@@ -112,44 +105,6 @@ async fn caller_of_another_store_stops_nobody() {
     assert!(!has_diverged(&cluster, 0));
     assert_eq!([&member.fork_detector, &detector].map(|side| side.get_divergence()), [None, None]);
     cluster.insert_records(0, 0..1).await;
-    cluster.crash_all().await;
-}
-
-/// Returns a member that reports a conflict to every caller that has applied an entry.
-fn create_conflicting_handler(store_id: Option<StoreId>) -> Handler {
-    let empty_history = encode(&Extension::History(Default::default())).unwrap();
-    Arc::new(move |frames| {
-        let empty_history = empty_history.clone();
-        let create_response = move |frame: bytes::Bytes| {
-            let (Envelope { request, .. }, suffix) = decode_prefix(&frame).unwrap();
-            let response: Result<_> = match request {
-                Request::GetStatus if *suffix == *empty_history => Ok(Response::Status(Status {
-                    store_id,
-                    phase: Phase::Rejoining,
-                    applied_log_id: None,
-                    state: Default::default(),
-                })),
-                _ => Err(ReplicationError::Diverged("a conflict".to_owned())),
-            };
-            encode(&response).unwrap()
-        };
-        frames.map(create_response).boxed()
-    })
-}
-
-#[tokio::test]
-async fn reported_conflict_stops_the_caller_only_within_its_store() {
-    let cluster = Cluster::create_running(1).await;
-    let member = cluster.get_store(0).member.clone();
-    let own_id = *member.peers.store_id.get().unwrap();
-    let peers = Peers::new(cluster.create_endpoint(), create_addresses([1]))
-        .with_fork_detector(member.fork_detector.clone());
-    for (store_id, is_fork) in [(None, false), (Some(!own_id), false), (Some(own_id), true)] {
-        let endpoint = Endpoint::new(cluster.network.clone(), 1);
-        endpoint.register_handler(create_conflicting_handler(store_id));
-        assert!(peers.get_status(1).await.is_err());
-        assert_eq!(has_diverged(&cluster, 0), is_fork, "store ID {store_id:?}");
-    }
     cluster.crash_all().await;
 }
 
