@@ -32,6 +32,13 @@ async fn rename_coordinator(cluster: &Cluster, options: &str) {
     cluster.kill_process("coordinator", 0).await.unwrap();
     Workspace::new().run_script(".", &script).unwrap();
     replace_text(&coordinator.join("config.toml"), r#"name = "coordinator""#, r#"name = "pair""#);
+    // The witnesses know a store by its coordinator's name, so the new name starts a new store.
+    for witness in cluster.file().processes.iter().filter(|process| process.is_store_witness()) {
+        replace_text(&witness.data_dir.join("config.toml"), r#"["coordinator"]"#, "['pair']");
+        assert!(reload_process(cluster, &witness.name, 0).await);
+    }
+    fs::remove_dir_all(coordinator.join("store")).unwrap();
+    crate::store_rollback::run_store_command(cluster, "init --config config.toml");
     cluster.restart_process("coordinator", 0).await.unwrap();
 }
 

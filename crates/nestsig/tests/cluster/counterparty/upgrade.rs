@@ -60,6 +60,11 @@ async fn upgrade_with_cordons_costs_each_channel_at_most_two_reconnections() {
     change_cordons("uncordon", &list_side(&cluster, 1));
     cluster.restart_process("coordinator", 0).await.unwrap();
     let mut restart_count = 1;
+    for witness in cluster.file().processes.iter().filter(|process| process.is_store_witness()) {
+        cluster.restart_process(&witness.name, 0).await.unwrap();
+        restart_count += 1;
+        reconnect_channels(&client, &mut reconnection_counts).await;
+    }
     for replica in 0..2 {
         let side = list_side(&cluster, replica);
         let signer_config =
