@@ -98,7 +98,10 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 
 ## Bugs
 
-Each `bug-NAME.md` has one bug's finder, cause, fix, cost and tests. The README lists [the open ones](../README.md#known-issues).
+Each `bugs/AREA/NAME.md` has one bug's finder, cause, fix, cost and tests, as they were when it was written. The README lists
+[the open ones](../README.md#known-issues). Each area's page has its recurring causes, grouped by a model, and an index:
+[access](bugs/access/README.md), [blame](bugs/blame/README.md), [clients](bugs/clients/README.md), [devices](bugs/devices/README.md), [records](bugs/records/README.md), [reservations](bugs/reservations/README.md), [stores](bugs/stores/README.md).
+After adding an entry, run `python3 journal/index_bugs.py`.
 
 | Entry | Subject |
 |---|---|

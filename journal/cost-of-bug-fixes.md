@@ -21,7 +21,7 @@ The table has medians, with ranges in parentheses. Neither commit missed a sessi
 
 Ordinary sessions cost about the same. Channel updates cost 5 to 8% more CPU, presumably for the check before a claim; no fix was timed alone here.
 
-The same comparison with `037f8c8` had shown a p99 of 299 ms for channel updates, against 69 ms. A [delayed reply to a check was never repeated](bug-slow-check-reply-is-not-repeated.md).
+The same comparison with `037f8c8` had shown a p99 of 299 ms for channel updates, against 69 ms. A [delayed reply to a check was never repeated](bugs/reservations/slow-check-reply-is-not-repeated.md).
 
 One extreme overload got worse. A signer ran for 2 ms in every 150, under 6,000 sessions/s for 6 s, three times per commit on a busy machine. `8f30687` signed 6,302 to 7,551 sessions
 and answered up to 421 with `outcome_unknown`. `4726232` signed 3,762 to 4,925, and answered 4,252 to 6,603 that way. The rest were rejected. The likely cause is that stalls no longer count as overload.

@@ -13,7 +13,7 @@ stronger one, unless the design rules that out.
 | `expired` and kept records | A kept record is returned. A deleted reservation is `not_found` to a session, and `expired` to the nonce calls. |
 | Empty stores and the number of members | An empty member copies the records. Stores have 1 to 9 members. |
 | A new audit key voids bookmarks | Fixed: only `store recover` does. |
-| A coordinator's restart loses no reservation | True of SIGTERM without another fault: 121 restarts under load lost none. SIGKILL lost the attempts that were already sent, until signers and groups [kept their replies](bug-killed-coordinator-loses-sent-attempts.md). |
+| A coordinator's restart loses no reservation | True of SIGTERM without another fault: 121 restarts under load lost none. SIGKILL lost the attempts that were already sent, until signers and groups [kept their replies](bugs/reservations/killed-coordinator-loses-sent-attempts.md). |
 | The audit log lists every ID | Fixed: a line precedes its answer. |
 | New layouts need a new version | Only changed layouts get one. Versions that were released cannot be raised afterwards. |
-| A moved witness loses reservations | [Fixed](bug-moved-witness-loses-reservations.md). |
+| A moved witness loses reservations | [Fixed](bugs/reservations/moved-witness-loses-reservations.md). |

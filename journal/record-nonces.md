@@ -1,7 +1,7 @@
 # Links that tolerate a repeated record nonce
 
 **Problem.** A machine that is restored with its clocks and connections sends TLS records under sequence numbers that its original has used. Under AES-GCM, two such records give
-their XOR and the link's authentication key. [The first entry](bug-restored-machine-repeats-record-nonces.md) called this impossible to fix. It assumed that a misuse-resistant mode
+their XOR and the link's authentication key. [The first entry](bugs/access/restored-machine-repeats-record-nonces.md) called this impossible to fix. It assumed that a misuse-resistant mode
 needs fresh randomness, which is wrong: AES-GCM-SIV derives its key stream from the plaintext.
 
 | Option | Result |

@@ -72,7 +72,7 @@ The URL now also takes libpq's `keepalives_count`, `client_encoding` and `fallba
 
 ## Coordinators
 
-Membership was an advisory lock, so a disconnected coordinator looked like none, and [its reservations were recorded as lost](bug-restart-beside-paused-peer-loses-reservations.md).
+Membership was an advisory lock, so a disconnected coordinator looked like none, and [its reservations were recorded as lost](bugs/reservations/restart-beside-paused-peer-loses-reservations.md).
 Statuses went through `NOTIFY` on an extra connection. One stuck listener on the server fills that queue, and then even a lone coordinator
 silently gave no verdict (`full_notify_queue_stops_verdicts`). A connection limit had the same effect.
 

@@ -24,7 +24,7 @@ a full disk, which cannot search for a position that retention has deleted.
 | The coordinator that notices a loss marks the server | A peer may answer before the mark, and nobody sets it if that coordinator has died. |
 | It publishes a position that no store has | That refuses the intact server too. |
 | Every answer waits for its position | It holds the load, as the table below shows. But every store call then takes up to two more commits, which a disk with slow syncs cannot fit into 2 s, and lookups would stop with a blocked disk. |
-| The same, with a child's acknowledgement | No record can be returned while the children are down. It is [needed](bug-answer-precedes-failover-bookmark.md) wherever answers wait. |
+| The same, with a child's acknowledgement | No record can be returned while the children are down. It is [needed](bugs/records/answer-precedes-failover-bookmark.md) wherever answers wait. |
 | **Answers wait only where a correct failover can lose commits** | Chosen: PostgreSQL with `failover_is_fenced`. Elsewhere it takes a restored copy from the last 100 ms before a crash. |
 
 If the position fails but the server still reads, as with a full disk, the answer goes out without it.

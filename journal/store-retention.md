@@ -21,8 +21,8 @@ A wrong horizon is irreversible: a year ahead, it would refuse every new ID for 
 | Monotonic rate with a slow catch-up | Deletes early for as long as the clock is wrong. |
 | **Monotonic rate, stored with the horizon** | Chosen. Downtime only keeps records longer. |
 
-That left the clock's first reading to the system time. [Its fix](bug-retention-trusts-clock-of-previous-start.md) uses the second and third options for the start,
-and [only a client's ID](bug-retention-trusts-clock-of-first-start.md) starts the clock.
+That left the clock's first reading to the system time. [Its fix](bugs/records/retention-trusts-clock-of-previous-start.md) uses the second and third options for the start,
+and [only a client's ID](bugs/records/retention-trusts-clock-of-first-start.md) starts the clock.
 
 ## Measurement
 

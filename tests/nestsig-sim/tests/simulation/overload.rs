@@ -199,7 +199,7 @@ fn reserved_load_below_the_capacity_is_signed() {
     assert_answers(&run_reserved_load(30), &["ok"], ());
 }
 
-/// See `journal/bug-unlimited-checks-collapse-goodput.md`.
+/// See `journal/bugs/blame/unlimited-checks-collapse-goodput.md`.
 #[test]
 #[should_panic(expected = "expected a goodput of at least 20/s")]
 fn overload_with_reserved_nonces_keeps_half_of_the_throughput() {
@@ -414,7 +414,7 @@ fn subtree_that_takes_over_half_of_the_timeout_gets_its_whole_load() {
     simulation.check_success(calls.end - 500..calls.end);
 }
 
-/// See `journal/bug-slow-approver-limits-ordinary-sessions.md`.
+/// See `journal/bugs/blame/slow-approver-limits-ordinary-sessions.md`.
 #[test]
 #[should_panic(expected = "expected success")]
 fn slow_approver_without_a_queue_gets_its_whole_load() {

@@ -68,7 +68,7 @@ fn backlog_drains_at_the_lowest_rate_limit() {
     }
 }
 
-/// See `journal/bug-failed-checks-fill-healthy-rate-limit.md`. Each session is checked repeatedly for its whole
+/// See `journal/bugs/blame/failed-checks-fill-healthy-rate-limit.md`. Each session is checked repeatedly for its whole
 /// timeout, so the checks exceed the limit although the sessions do not.
 #[test]
 #[should_panic(expected = "ops/ops-1:rate_limited")]

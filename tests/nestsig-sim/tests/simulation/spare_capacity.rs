@@ -39,7 +39,7 @@ fn hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity() {
     assert!(late_count <= entries.len() / 400, "{late_count} of {} calls are late", entries.len());
 }
 
-/// See `journal/bug-hedges-use-up-spare-capacity.md`.
+/// See `journal/bugs/blame/hedges-use-up-spare-capacity.md`.
 #[test]
 #[should_panic(expected = "expected only [\"ok\"]")]
 fn hedges_make_no_short_call_late() {

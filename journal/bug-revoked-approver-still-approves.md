@@ -1,15 +1,0 @@
-# A revoked approver still approves
-
-**Found by** a model tester (reservations). It was a regression of [deciding a request in its check](bug-slow-approval-loses-reserved-nonce.md).
-
-**Scripts** `revoked_approver_still_approves`.
-
-**Symptom** For 60 s after the owner has revoked the approver's key, a request that it had approved is signed.
-
-**Cause** Stored approvals were voided only by a change of the approver's name or address.
-
-**Fix** The signer voids them whenever its trust narrows, whether by a reload, a failed reload or changed TLS files.
-
-**Cost** Any revocation makes the signer ask its approver again about the waiting requests.
-
-**Tests** The scenario.

@@ -1,0 +1,60 @@
+# Bugs: stores
+
+RocksDB, PostgreSQL, Raft and backups.
+
+| Recurring cause | Examples |
+|---|---|
+| One corrupt block ended an operation on a whole file or store | [a purge](corrupt-block-keeps-erased-signature.md), [a scan](corrupt-key-block-stops-maintenance.md), [a compaction](corrupt-block-fails-unrelated-sessions.md) |
+| Service depended on a write that a full disk refuses | [PostgreSQL](full-postgres-disk-rejects-lookups.md), [a reopen](crash-then-full-disk-blocks-lookups.md), [a member](full-member-blocks-healthy-majority.md) |
+| Tolerating one kind of damage hid another | [a damaged log](partial-backup-skips-damaged-log.md), [a missing one](partial-backup-skips-missing-log.md) |
+| An election's timing misjudged the disk | [slow syncs](slow-syncs-prevent-election.md), [an ended stall](ended-disk-stall-delays-election.md) |
+| A wait had no timeout | [a snapshot](blocked-follower-stops-retention.md), [a standby](ready-without-synchronous-standby.md), [an export](export-hangs-on-refused-store.md) |
+
+## Index
+
+- [A backup called a healthy store corrupt](backup-calls-healthy-store-corrupt.md)
+- [A follower with a blocked disk stopped retention](blocked-follower-stops-retention.md)
+- [A corrupt block stopped nearly all signing](corrupt-block-fails-unrelated-sessions.md)
+- [A corrupt block keeps erased signatures on disk](corrupt-block-keeps-erased-signature.md)
+- [A corrupt block raised no alert](corrupt-block-raises-no-alert.md)
+- [A corrupt block in the first 4 MiB blocks every backup](corrupt-early-value-blocks-every-backup.md)
+- [A corrupt first block of keys, or an index, prevents a backup](corrupt-first-key-block-prevents-backup.md)
+- [A corrupt index keeps erased signatures on disk](corrupt-index-keeps-erased-signature.md)
+- [A corrupt block of keys stops backups and retention](corrupt-key-block-stops-maintenance.md)
+- [A corrupt last block of values stops the store](corrupt-last-block-stops-store.md)
+- [A corrupt block on the leader hid records on every member](corrupt-leader-block-hides-records.md)
+- [Lookups failed on a full disk](crash-then-full-disk-blocks-lookups.md)
+- [A disk stall delayed the election after it had ended](ended-disk-stall-delays-election.md)
+- [Export and backup hung beside a refused store](export-hangs-on-refused-store.md)
+- [A failed background sync stopped purges](failed-background-sync-stops-purge.md)
+- [The file limit failed a read of a nearly full store](file-limit-fails-read-of-full-store.md)
+- [A full member blocked a healthy majority](full-member-blocks-healthy-majority.md)
+- [A full member withholds a committed erasure](full-member-withholds-committed-erasure.md)
+- [A full PostgreSQL disk rejected lookups](full-postgres-disk-rejects-lookups.md)
+- [An idle member misses a failed compaction](idle-member-misses-failed-compaction.md)
+- [One failed sync stopped a store with a member down](known-26-restart-with-one-member-down.md)
+- [Leadership went to a member with an apply backlog](known-28-successor-with-apply-backlog.md)
+- [A coordinator aborted near the thread limit](known-29-store-open-aborts-at-thread-limit.md)
+- [Servers dropped live peers and kept dead connections](known-30-replication-port-limits.md)
+- [Full members withhold confirmed records](lagging-quorum-withholds-confirmed-record.md)
+- [A member of another store stops healthy members](member-of-another-store-stops-healthy-members.md)
+- [A partial backup blocks the later ones](partial-backup-blocks-later-backups.md)
+- [A partial backup hid a gap in the log or the manifest](partial-backup-skips-damaged-log.md)
+- [A partial backup does not notice a missing log](partial-backup-skips-missing-log.md)
+- [A publication stopped retention](publication-stops-retention.md)
+- [A point read of a replaced block crashes the process](read-of-replaced-block-crashes.md)
+- [A coordinator stayed ready without its synchronous standby](ready-without-synchronous-standby.md)
+- [A coordinator exited while its standby had yet to reconnect](reconnecting-standby-blocks-start.md)
+- [A refused start converted an embedded store](refused-start-converts-embedded-store.md)
+- [A removal left a store without a working majority](remove-counts-member-without-records.md)
+- [A repeated release that finds the disk full hides its record](repeated-release-on-full-disk-hides-record.md)
+- [A repeated removal reported a failure](repeated-remove-reports-failure.md)
+- [A replaced block keeps an erased signature](replaced-block-keeps-erased-signature.md)
+- [SIGTERM was ignored during start-up](sigterm-ignored-during-start.md)
+- [One coordinator's slow link blocked another's inserts](slow-postgres-link-blocks-other-coordinator.md)
+- [Slow syncs prevented every election](slow-syncs-prevent-election.md)
+- [A text file passed for a write-ahead log](text-log-refuses-intact-store.md)
+- [A torn manifest tail blocked every start](torn-manifest-tail-blocks-start.md)
+- [An undecided horizon failed all lookups of UUIDv7 IDs](undecided-horizon-blocks-lookups.md)
+- [A full member answers no lookup after the leader's crash](undecided-position-blocks-full-member.md)
+- [A crash during a flush can prevent the backup of a store with a missing table file](unfinished-flush-blocks-partial-backup.md)
