@@ -76,9 +76,8 @@ pub(crate) async fn switch_to_postgres(cluster: &Cluster, server: &PostgresServe
     replace_text(
         &config_path,
         "\"embedded\"\ndirectory = \"store\"",
-        "'postgres'\nurl_file = 'url'",
+        "'postgres'\nurl_file = 'url'\nname = 'postgres'",
     );
     run_store_command(cluster, "init --config config.toml");
-    run_store_command(cluster, "recover --config config.toml --accept-data-loss");
     cluster.restart_process("coordinator", 0).await.unwrap();
 }

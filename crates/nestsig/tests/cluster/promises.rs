@@ -155,7 +155,10 @@ async fn full_disk_at_the_root_yields_no_signature_and_loses_none() {
     // The system's temporary directory may be mounted `noexec`.
     let temporary_directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let directory = temporary_directory.path().canonicalize().unwrap();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../nestsig-store/tests/store/io_faults.c");
+    let source = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/nestsig-store-checks/tests/store/io_faults.c"
+    );
     let arguments = ["-shared", "-fPIC", source, "-ldl", "-o", "io_faults.so"];
     run_command(Command::new("cc").args(arguments).current_dir(&directory)).unwrap();
     let environment = [
