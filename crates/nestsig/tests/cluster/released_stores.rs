@@ -1,13 +1,16 @@
 //! Stores and a backup that each release wrote. Its coordinators were killed, with records both in
-//! table files and in the log, and with an erasure that awaited its purge.
+//! table files and in the log, and with an erasure that awaited its purge. `fixtures/create_fixture.py`
+//! writes those of a new release.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use nestsig_client::{Client, ClusterFile};
+use nestsig_config::files;
 use nestsig_harness::{Cluster, wait_until};
 use nestsig_store::testing::{copy_directory, is_on_disk};
+use nestsig_store_postgres::testing::PostgresServer;
 use nestsig_store_rocksdb::{Database, RocksConfig};
 use nix::sys::signal::Signal;
 
@@ -22,7 +25,7 @@ struct ExpectedAnswers {
     sessions: BTreeMap<String, String>,
 }
 
-const RELEASES: [&str; 2] = ["9d3e81e", "972cbe9"];
+const RELEASES: [&str; 4] = ["9d3e81e", "972cbe9", "8f30687", "21bc6881"];
 
 fn get_fixture_directory(release: &str, kind: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release).join(kind)
@@ -114,6 +117,29 @@ async fn replicated_store_is_adopted() {
     for release in RELEASES {
         let cluster = start_cluster_on_fixture(release, "replicated", 3).await;
         assert_recorded_answers(&cluster, release, "replicated").await;
+        sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+    }
+}
+
+#[tokio::test]
+async fn postgres_store_is_upgraded() {
+    for release in RELEASES {
+        let server = PostgresServer::start_primary().await;
+        let dump_path = get_fixture_directory(release, "postgres").join("store.sql");
+        server.execute_sql(&fs::read_to_string(dump_path).unwrap());
+        let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
+        cluster.kill_process("coordinator", 0).await.unwrap();
+        let directory = &cluster.get_process("coordinator", 0).unwrap().data_dir;
+        files::create_secret_file(&directory.join("url"), server.get_config().url).unwrap();
+        // The witnesses know the cluster's first store under the default name.
+        replace_text(
+            &directory.join("config.toml"),
+            "\"embedded\"\ndirectory = \"store\"",
+            "'postgres'\nurl_file = 'url'\nname = 'released'",
+        );
+        run_store_command(&cluster, "upgrade --config config.toml");
+        cluster.restart_process("coordinator", 0).await.unwrap();
+        assert_recorded_answers(&cluster, release, "postgres").await;
         sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
     }
 }
