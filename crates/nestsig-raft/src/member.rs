@@ -260,6 +260,7 @@ impl Member {
         let backlog = storage.clone();
         let apply_backlog = move || {
             backlog.check_log_continuity()?;
+            backlog.purge_higher_term_tail()?;
             backlog.apply_log(backlog.log.read_summary()?.committed.next_index())
         };
         let backlog_result = run_blocking(apply_backlog).await;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use openraft::LogIdOptionExt;
 use openraft::raft::AppendEntriesRequest;
+use openraft::{LogIdOptionExt, RaftLogReader};
 
 use crate::error::{ReplicationError, Result};
 use crate::guard::check_store_id;
@@ -87,6 +87,9 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
             );
             let (state_machine, history) =
                 (replica.state_machine.clone(), history.unwrap_or_default());
+            if let Some(position) = start.applied.log_id {
+                truncate_higher_term_tail(&replica, vote, position).await?;
+            }
             let is_tombstone_of = member.config.is_tombstone_of;
             let begin_merge =
                 move || Ok(SnapshotMerge::new(state_machine, is_tombstone_of, start, history));
@@ -189,6 +192,24 @@ fn append_entries(
         .map_ok(|result| Response::Append(result.map_err(Into::into)))
         .map_err(ReplicationError::from_unavailable)
         .boxed()
+}
+
+/// Deletes the entries that precede the snapshot's `position` but have a higher term, and so were never
+/// committed. openraft 0.10.2 takes such a log for a later one (`journal/raft-higher-term-tail.md`).
+async fn truncate_higher_term_tail(replica: &Replica, vote: Vote, position: LogId) -> Result<()> {
+    let Some(last) = replica.log.get_summary().last else { return Ok(()) };
+    if last <= position || last.index >= position.index {
+        return Ok(());
+    }
+    let start_index = replica.state_machine.get_applied_log_id().next_index();
+    let entries = replica.log.clone().try_get_log_entries(start_index..=last.index).await;
+    let entries = entries.map_err(ReplicationError::from_storage)?;
+    let Some(first) = entries.iter().find(|entry| entry.log_id > position) else { return Ok(()) };
+    // A conflicting `prev_log_id` is the only way to make openraft truncate its log.
+    let prev_log_id = Some(LogId::new(position.leader_id, first.log_id.index));
+    let request =
+        AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit: None };
+    replica.raft.append_entries(request).await.map(drop).map_err(ReplicationError::from_unavailable)
 }
 
 async fn receive_snapshot(

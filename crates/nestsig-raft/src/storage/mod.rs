@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use openraft::{LogIdOptionExt, StorageHelper};
 
-use self::disk::{Disk, LogDatabase};
+use self::disk::{Disk, LogDatabase, Mutation};
 use self::log::LogStore;
 use self::state_machine::StateMachine;
 use crate::config::ReplicationConfig;
@@ -75,6 +75,17 @@ impl Storage {
         let first_index = self.log.read_summary()?.purged.next_index();
         match self.state_machine.get_applied_log_id().next_index() {
             next_index if next_index < first_index => Err(build_gap_error(first_index, next_index)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Completes the installation of a snapshot if the log ends before it with a higher term, which
+    /// openraft 0.10.2 takes for a later log (`journal/raft-higher-term-tail.md`).
+    pub(crate) fn purge_higher_term_tail(&self) -> Result<()> {
+        match self.log.read_summary()?.last.zip(self.state_machine.get_applied_log_id()) {
+            Some((last, applied)) if last > applied && last.index < applied.index => {
+                self.log.write_mutations(&[Mutation::Purge(applied)])
+            }
             _ => Ok(()),
         }
     }

@@ -3,6 +3,7 @@
 mod cluster;
 mod divergence;
 mod failure_detector;
+mod higher_term_tail;
 mod protocol;
 mod rejoin;
 mod replication;
