@@ -118,6 +118,10 @@ fn build_shared_options() -> Options {
     // A file system keeps what a failed preallocation has taken, which refills a nearly full disk.
     let mut options = (Options::default().get_options_from_string("allow_fallocate=false"))
         .expect("RocksDB has the option allow_fallocate");
+    // Otherwise the release of any snapshot rewrites each new file of ascending keys, only to clear its
+    // sequence numbers. Purges start their own compactions.
+    options = (options.get_options_from_string("bottommost_file_compaction_delay=4294967295"))
+        .expect("RocksDB has the option bottommost_file_compaction_delay");
     options.create_missing_column_families(true);
 
     // Replay stops at the first invalid log record; the watermark decides whether that is a loss.
