@@ -15,10 +15,14 @@ use zeroize::Zeroizing;
 use crate::edit::encode_item;
 use crate::{Descriptor, NodeDirectory, WitnessDescriptor, file_names};
 
+const SPECIFICATION_VERSION: &str = "0.2.0";
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Backup {
     version: FormatVersion,
+    /// The version of the NestedMuSig2 draft that derives the trees' keys. Absent up to 21bc6881, which used 0.2.0.
+    specification_version: Option<String>,
     config: String,
     descriptor: Option<String>,
     enrollments: String,
@@ -30,6 +34,18 @@ struct Backup {
     is_frozen: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_cordoned: bool,
+}
+
+impl Backup {
+    fn describe_other_specification(&self) -> Option<String> {
+        let version = self.specification_version.as_deref()?;
+        (version != SPECIFICATION_VERSION).then(|| {
+            format!(
+                "the backup is for NestedMuSig2 {version}, expected {SPECIFICATION_VERSION}; its trees \
+                 may have other keys in this release"
+            )
+        })
+    }
 }
 
 /// What differs between a restored signer and the original.
@@ -62,6 +78,7 @@ impl NodeDirectory {
         let config = SignerConfig::load(&config_path)?;
         let backup = Backup {
             version: FormatVersion,
+            specification_version: Some(SPECIFICATION_VERSION.into()),
             config: files::read_text(&config_path)?,
             descriptor: files::read_text(&self.join(file_names::DESCRIPTOR)).ok(),
             enrollments: files::read_text(&config.enrollments)?,
@@ -90,7 +107,7 @@ impl NodeDirectory {
                 })?;
         self.create_atomically(|directory| {
             directory.get_key_file(&options.protection).write_secret_key(&backup.secret_key)?;
-            let mut warnings = Vec::new();
+            let mut warnings = Vec::from_iter(backup.describe_other_specification());
             let public_files = [
                 (file_names::CONFIG, &backup.config),
                 (file_names::ENROLLMENTS, &backup.enrollments),

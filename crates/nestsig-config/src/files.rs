@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, PersistError};
 use zeroize::Zeroizing;
 
 use crate::SecretBytes;
@@ -314,6 +314,23 @@ fn remove_temporary_files(path: &Path) -> io::Result<()> {
 }
 
 fn commit_file(file: NamedTempFile, path: &Path, overwrite: bool) -> io::Result<()> {
-    if overwrite { file.persist(path) } else { file.persist_noclobber(path) }?;
+    if overwrite {
+        file.persist(path)?;
+    } else {
+        persist_new_file(file, path)?;
+    }
     File::open(get_parent_directory(path))?.sync_all()
+}
+
+/// Renames `file` to `path`, which must not exist.
+///
+/// Network and FUSE file systems may have neither `RENAME_NOREPLACE` nor hard links. There an empty file
+/// reserves `path` first, which a crash can leave behind.
+pub fn persist_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
+    let Err(PersistError { file, .. }) = file.persist_noclobber(path) else { return Ok(()) };
+    File::create_new(path)?;
+    file.persist(path).map(drop).map_err(|error| {
+        let _ = fs::remove_file(path);
+        error.into()
+    })
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use age::secrecy::{ExposeSecret, SecretString};
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::error::{FileContext, Result};
@@ -50,7 +51,9 @@ impl KeyProtection {
     pub fn create_encrypted_file(&self, path: &Path, plaintext: &[u8]) -> Result<()> {
         let ciphertext = match self {
             Self::PassphraseFile(secret_path) => {
-                let mut recipient = age::scrypt::Recipient::new(read_passphrase(secret_path)?);
+                let passphrase = read_passphrase(secret_path)?;
+                let mut recipient =
+                    age::scrypt::Recipient::new(collect_secret(passphrase.expose_secret().nfc()));
                 recipient.set_work_factor(SCRYPT_LOG_N);
                 age::encrypt(&recipient, plaintext)
             }
@@ -72,11 +75,10 @@ impl KeyProtection {
                     identity.set_max_work_factor(MAX_SCRYPT_LOG_N);
                     decrypt(&identity, &ciphertext)
                 };
-                let passphrase = read_passphrase(secret_path)?;
-                // Files written by 9d3e81e have the file's byte order mark in their passphrase.
-                let marked = [&files::BYTE_ORDER_MARK.to_string(), passphrase.expose_secret()];
-                let marked = SecretString::from(marked.concat());
-                decrypt_with(passphrase).or_else(|_| decrypt_with(marked))
+                let (normalized, others) = list_passphrase_forms(&read_passphrase(secret_path)?);
+                decrypt_with(normalized).or_else(|error| {
+                    others.into_iter().find_map(|other| decrypt_with(other).ok()).ok_or(error)
+                })
             }
             Self::IdentityFile(_) => decrypt(&read_identity(secret_path)?, &ciphertext),
         };
@@ -133,7 +135,30 @@ fn read_passphrase(path: &Path) -> Result<SecretString> {
         .in_file(path)
 }
 
-fn read_identity(path: &Path) -> Result<age::pq::Identity> {
+/// Returns the NFC form of `passphrase`, and the other forms that an earlier release may have used: it
+/// did not normalize, and 9d3e81e kept the file's byte order mark.
+fn list_passphrase_forms(passphrase: &SecretString) -> (SecretString, Vec<SecretString>) {
+    let text = passphrase.expose_secret();
+    let (normalized, mut others) = (collect_secret(text.nfc()), Vec::new());
+    let marked = collect_secret([files::BYTE_ORDER_MARK].into_iter().chain(text.chars()));
+    for form in [passphrase.clone(), collect_secret(text.nfd()), marked] {
+        let is_equal = |other: &SecretString| other.expose_secret() == form.expose_secret();
+        if !others.iter().chain([&normalized]).any(is_equal) {
+            others.push(form);
+        }
+    }
+    (normalized, others)
+}
+
+/// Allocates once, since a buffer that grows leaves a copy in freed memory.
+fn collect_secret(characters: impl Iterator<Item = char> + Clone) -> SecretString {
+    let mut text = String::with_capacity(characters.clone().map(char::len_utf8).sum());
+    text.extend(characters);
+    text.into()
+}
+
+/// Reads the hybrid post-quantum age identity in the private file at `path`.
+pub fn read_identity(path: &Path) -> Result<age::pq::Identity> {
     let text = files::read_secret_text(path)?;
     let line = text.lines().find(|line| line.starts_with("AGE-SECRET-KEY-PQ-1"));
     line.ok_or("expected a line that starts with AGE-SECRET-KEY-PQ-1")
@@ -146,6 +171,32 @@ fn read_identity(path: &Path) -> Result<age::pq::Identity> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn either_unicode_form_of_a_passphrase_opens_new_and_unnormalized_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let [composed, decomposed, mixed] = ["\u{e9}\u{f1}", "e\u{301}n\u{303}", "\u{e9}n\u{303}"];
+        let create_protection = |text: &str| {
+            let path = directory.path().join(hex::encode(text));
+            files::create_secret_file(&path, text).unwrap();
+            (text.to_owned(), KeyProtection::PassphraseFile(path))
+        };
+        let protections = [composed, decomposed, mixed].map(create_protection);
+        let path = directory.path().join("encrypted");
+        protections[2].1.create_encrypted_file(&path, b"new").unwrap();
+        assert_eq!(*protections[0].1.read_encrypted_file(&path).unwrap(), b"new");
+
+        for original in [composed, decomposed, mixed] {
+            let mut recipient = age::scrypt::Recipient::new(original.into());
+            recipient.set_work_factor(1);
+            std::fs::write(&path, age::encrypt(&recipient, b"old").unwrap()).unwrap();
+            for (_, protection) in
+                protections.iter().filter(|(text, _)| original != mixed || text == mixed)
+            {
+                assert_eq!(*protection.read_encrypted_file(&path).unwrap(), b"old");
+            }
+        }
+    }
 
     #[test]
     fn byte_order_mark_is_not_part_of_a_new_passphrase_but_opens_an_old_file() {

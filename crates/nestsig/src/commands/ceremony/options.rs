@@ -1,6 +1,6 @@
 //! Options and file handling that several ceremony commands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use nestsig_config::{KeyProtection, files};
@@ -18,17 +18,23 @@ pub(crate) struct ProtectionOptions {
 }
 
 impl ProtectionOptions {
-    /// The path becomes absolute, because the secret stays outside the node's directory.
+    /// The path becomes absolute, because the secret stays outside the node's directory. The signer
+    /// reads it at each start, so it cannot be a pipe.
     pub(super) fn prepare_protection(self) -> Result<KeyProtection> {
         if let Some(path) = self.passphrase_file {
-            return Ok(KeyProtection::PassphraseFile(std::path::absolute(path)?));
+            return Ok(KeyProtection::PassphraseFile(check_secret_path(&path)?));
         }
-        let path = std::path::absolute(self.identity_file.context("expected --identity-file")?)?;
+        let path = check_secret_path(&self.identity_file.context("expected --identity-file")?)?;
         if !path.exists() {
             KeyProtection::create_identity_file(&path)?;
         }
         Ok(KeyProtection::IdentityFile(path))
     }
+}
+
+fn check_secret_path(path: &Path) -> Result<PathBuf> {
+    files::resolve_file(path).context("the signer reads its key's secret at each start")?;
+    Ok(std::path::absolute(path)?)
 }
 
 pub(super) fn read_descriptors<T: DeserializeOwned>(paths: &[PathBuf]) -> Result<Vec<T>> {
