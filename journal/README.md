@@ -78,6 +78,9 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [store-generations](store-generations.md) | Checking a store whenever it may have changed |
 | [store-accepting-loss](store-accepting-loss.md) | What voids a bookmark |
 | [store-round-trips](store-round-trips.md) | Round trips to each store |
+| [store-salvage](store-salvage.md) | Backups of a damaged store withhold what they cannot verify |
+| [backup-encryption](backup-encryption.md) | Where the key of a backup lives |
+| [raft-higher-term-tail](raft-higher-term-tail.md) | An unreleased fix of openraft that concerns the store |
 | [store-purge](store-purge.md) | Purges and backups in proportion to changes |
 | [store-retention](store-retention.md) | Expiring IDs that carry their time |
 

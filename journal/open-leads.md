@@ -5,7 +5,6 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Area | Lead |
 |---|---|
 | Access | Block-level copies of one disk with equal MAC addresses freeze each other. |
-| Backups | If a damaged table file holds the write counter, a manifest that has lost only a flush may go unnoticed. Beside any damaged one, so may another store's table file of the same name. |
 | Blame | After a replica is removed during an attempt, calls named the ancestor of a slow leaf below it, in 4 of 4 runs. A wait for a pool or window counts against the child that failed last. |
 | Blame | Healthy children were named as `late`, unrecorded, after a coordinator's pause, during store faults and during the removal of an address. |
 | Blame | A build that only started sealing jobs before its flush had one session of 36 ms, against a limit of 15, in `no_session_fails_when_any_one_process_is_lost`. |

@@ -2,45 +2,70 @@
 
 use std::collections::BTreeSet;
 use std::io::BufWriter;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use nestsig_chain::{SETTINGS_KEY, Settings};
+use nestsig_config::files::persist_new_file;
 use nestsig_store::{Entry, HORIZON_KEY, UNREADABLE_VALUE, is_system_key};
 use nestsig_store_rocksdb::change_log::Change;
 use nestsig_store_rocksdb::checkpoint::StoreView;
 use nestsig_store_rocksdb::directory::sync_path;
 
-use crate::file::{BackupHeader, BackupReader, BackupWriter};
+use crate::encryption::Output;
+use crate::file::{BackupHeader, BackupReader, BackupWriter, Completeness};
 use crate::{BUFFER_BYTES, BackupError, BackupSource, get_parent_directory};
 
 /// Changed keys are sorted and deduplicated in runs of this many, which bounds the memory.
 const MAX_RUN_KEYS: usize = 1 << 20;
 
+/// A backup file that does not exist yet. A bare path converts to an unencrypted one.
+pub struct BackupOutput {
+    /// The file.
+    pub path: PathBuf,
+    /// The file with the age identity to which it is encrypted.
+    pub identity_file: Option<PathBuf>,
+}
+
+impl<P: AsRef<Path> + ?Sized> From<&P> for BackupOutput {
+    fn from(path: &P) -> Self {
+        Self { path: path.as_ref().into(), identity_file: None }
+    }
+}
+
 /// Passes each client record that is durable in `source` to `visit_record`, in key order. An unreadable
-/// value is [`UNREADABLE_VALUE`]. After any other damage, it fails after the readable records.
+/// value is [`UNREADABLE_VALUE`], as is one that may be erased, unless `includes_unverified_results`.
+/// After any other damage, it fails after the readable records.
 pub fn visit_records<E: From<BackupError>>(
     source: impl Into<BackupSource>,
+    includes_unverified_results: bool,
     mut visit_record: impl FnMut(Entry) -> Result<(), E>,
 ) -> Result<(), E> {
     let view = source.into().open_checked_view(StoreView::open)?;
+    let find_withholding_cause =
+        || view.get_unverified_cause().filter(|_| !includes_unverified_results);
     view.visit_records(|key, value| {
+        let value = value.ok().filter(|_| find_withholding_cause().is_none());
         visit_record(Entry::new(key, value.unwrap_or(UNREADABLE_VALUE.into())))
     })?;
-    view.get_damage().map_or(Ok(()), |cause| Err(BackupError::UnreadableKeys { cause }.into()))
+    match (find_withholding_cause(), view.get_damage()) {
+        (Some(cause), _) => Err(BackupError::UnverifiedResults { cause }.into()),
+        (None, Some(cause)) => Err(BackupError::UnreadableKeys { cause }.into()),
+        (None, None) => Ok(()),
+    }
 }
 
-/// Writes every record that is durable in `source` to the new file `output_file`, with
+/// Writes every record that is durable in `source` to `output`, with
 /// mode 0600, and returns the record count.
 ///
 /// If values are unreadable, it fails with [`BackupError::UnreadableValues`], and writes another file in
-/// which their keys have [`UNREADABLE_VALUE`]. After other damage to a table file, that file may omit keys, and the
+/// which their keys have [`UNREADABLE_VALUE`]. After other damage, that file may omit keys, and the
 /// error is [`BackupError::PartialOutput`].
 pub fn create_backup(
     source: impl Into<BackupSource>,
-    output_file: &Path,
+    output: impl Into<BackupOutput>,
 ) -> Result<u64, BackupError> {
-    write_backup(source, output_file, None, |view, write_record| {
+    write_backup(source, &output.into(), None, |view, write_record| {
         if let Some(horizon) = view.read_horizon() {
             write_record(HORIZON_KEY.into(), Ok(Some(horizon)))?;
         }
@@ -53,18 +78,20 @@ pub fn create_backup(
 pub fn create_incremental_backup(
     source: impl Into<BackupSource>,
     base_file: &Path,
-    output_file: &Path,
+    output: impl Into<BackupOutput>,
 ) -> Result<u64, BackupError> {
+    let output = output.into();
     let create_error = || BackupError::UnusableBase { path: base_file.into() };
-    let mut reader = BackupReader::open(base_file).map_err(BackupError::from_io(base_file))?;
+    let mut reader = BackupReader::open(base_file, output.identity_file.as_deref())
+        .map_err(BackupError::from_io(base_file))?;
     reader.verify_records().map_err(BackupError::from_io(base_file))?;
-    if reader.omits_keys {
+    if reader.completeness != Completeness::Complete {
         return Err(BackupError::PartialInput { path: base_file.into() });
     }
     // Release 9d3e81e counted no changes, so all of its stores have number 0 in every state.
     let base =
         reader.header.last_change.filter(|change| change.number > 0).ok_or_else(create_error)?;
-    write_backup(source, output_file, Some(base), |view, write_record| {
+    write_backup(source, &output, Some(base), |view, write_record| {
         write_changes(view, base, write_record)?.then_some(()).ok_or_else(create_error)
     })
 }
@@ -109,7 +136,7 @@ fn write_changes(
 
 fn write_backup(
     source: impl Into<BackupSource>,
-    output_file: &Path,
+    BackupOutput { path: output_file, identity_file }: &BackupOutput,
     base: Option<Change>,
     write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<(), BackupError>,
 ) -> Result<u64, BackupError> {
@@ -124,6 +151,7 @@ fn write_backup(
         .map_err(convert_error)?;
     let view = source.into().open_checked_view(StoreView::open_for_backup)?;
     let output = BufWriter::with_capacity(BUFFER_BYTES, temporary_file.as_file());
+    let output = Output::new(output, identity_file.as_deref()).map_err(convert_error)?;
     let header = BackupHeader { base, last_change: view.tolerate_error(view.read_last_change()) };
     let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;
     let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
@@ -154,17 +182,22 @@ fn write_backup(
     let heads = chain.filter(|_| key_error.is_none()).unwrap_or_default().get_heads();
     let settings = Settings::create_restored_value(settings, heads);
     writer.write_record(SETTINGS_KEY, Some(&settings)).map_err(convert_error)?;
-    writer.write_trailer(key_error.is_some()).map_err(convert_error)?;
+    let unverified_cause = view.get_unverified_cause();
+    let completeness = match (&unverified_cause, &key_error) {
+        (Some(_), _) => Completeness::Unverified,
+        (None, Some(_)) => Completeness::OmitsKeys,
+        (None, None) => Completeness::Complete,
+    };
+    writer.write_trailer(completeness).map_err(convert_error)?;
     temporary_file.as_file().sync_all().map_err(convert_error)?;
     let path = match (&key_error, &first_cause) {
         (None, None) => output_file.into(),
         _ => output_file.with_added_extension("partial"),
     };
-    (temporary_file.persist_noclobber(&path))
-        .map_err(|error| BackupError::from_io(&path)(error.error))?;
+    persist_new_file(temporary_file, &path).map_err(BackupError::from_io(&path))?;
     sync_path(output_directory).map_err(convert_error)?;
     match (key_error, first_cause) {
-        (Some(cause), _) => Err(BackupError::PartialOutput { path, cause }),
+        (Some(cause), _) => Err(BackupError::PartialOutput { path, cause, unverified_cause }),
         (None, Some(cause)) => Err(BackupError::UnreadableValues { path, unreadable_count, cause }),
         (None, None) => Ok(record_count),
     }

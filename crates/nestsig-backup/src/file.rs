@@ -7,14 +7,14 @@
 //! | base | the base's last change (16 bytes), or zeros in a full backup |
 //! | last change | the store's change number and ID (16 bytes), or zeros |
 //! | records | key length (u32), key, value length (u32, or `u32::MAX` if deleted), value |
-//! | omission marker | `u32::MAX - 1`, only if damage to the store may have hidden keys |
+//! | damage marker | `u32::MAX - 2` if [keys are omitted](Completeness::OmitsKeys), `u32::MAX - 1` if [unverified](Completeness::Unverified), or absent |
 //! | end marker | `u32::MAX` |
 //! | checksum | SHA-256 of all preceding bytes |
 //!
-//! Integers are big-endian. Version 1 has no base, no last change and no deleted records.
+//! Integers are big-endian. Version 1 has no base, no last change and no deleted records. The file may be
+//! [encrypted](crate::encryption).
 
-use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -22,14 +22,27 @@ use nestsig_store::{MAX_KEY_BYTES, MAX_VALUE_BYTES, is_system_key};
 use nestsig_store_rocksdb::change_log::Change;
 use sha2::{Digest, Sha256};
 
-use crate::BUFFER_BYTES;
+use crate::encryption::{Output, open_plaintext};
 
 const MAGIC: [u8; 8] = *b"nestsigB";
 const FORMAT_VERSION: u32 = 2;
 const END_MARKER: u32 = u32::MAX;
 /// An earlier release refuses it as the length of a key.
-const OMISSION_MARKER: u32 = u32::MAX - 1;
+const OMISSION_MARKER: u32 = u32::MAX - 2;
+/// Up to 21bc6881, every backup that omits keys has it.
+const UNVERIFIED_MARKER: u32 = u32::MAX - 1;
 const DELETION_MARKER: u32 = u32::MAX;
+
+/// What damage to its store means for a backup.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Completeness {
+    /// It has every key.
+    Complete,
+    /// It may lack keys, but each of its values was its key's last one.
+    OmitsKeys,
+    /// A value may also be an erased one, or another store's.
+    Unverified,
+}
 
 /// Links an incremental backup to its base.
 #[derive(Clone, Copy, Default)]
@@ -38,13 +51,13 @@ pub(crate) struct BackupHeader {
     pub(crate) last_change: Option<Change>,
 }
 
-pub(crate) struct BackupWriter<W> {
-    output: W,
+pub(crate) struct BackupWriter<W: Write> {
+    output: Output<W>,
     hasher: Sha256,
 }
 
 impl<W: Write> BackupWriter<W> {
-    pub(crate) fn new(output: W, header: BackupHeader) -> io::Result<Self> {
+    pub(crate) fn new(output: Output<W>, header: BackupHeader) -> io::Result<Self> {
         let mut writer = Self { output, hasher: Sha256::new() };
         writer.write_bytes(&MAGIC)?;
         writer.write_bytes(&FORMAT_VERSION.to_be_bytes())?;
@@ -63,37 +76,39 @@ impl<W: Write> BackupWriter<W> {
         Ok(())
     }
 
-    pub(crate) fn write_trailer(mut self, omits_keys: bool) -> io::Result<()> {
-        if omits_keys {
-            self.write_bytes(&OMISSION_MARKER.to_be_bytes())?;
+    pub(crate) fn write_trailer(mut self, completeness: Completeness) -> io::Result<()> {
+        match completeness {
+            Completeness::Complete => {}
+            Completeness::OmitsKeys => self.write_bytes(&OMISSION_MARKER.to_be_bytes())?,
+            Completeness::Unverified => self.write_bytes(&UNVERIFIED_MARKER.to_be_bytes())?,
         }
         self.write_bytes(&END_MARKER.to_be_bytes())?;
-        self.output.write_all(&self.hasher.finalize())?;
-        self.output.flush()
+        self.output.write_bytes(&self.hasher.finalize())?;
+        self.output.finish_file()
     }
 
     fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.hasher.update(bytes);
-        self.output.write_all(bytes)
+        self.output.write_bytes(bytes)
     }
 }
 
 pub(crate) struct BackupReader {
-    input: BufReader<File>,
+    input: Box<dyn Read + Send>,
     hasher: Sha256,
     pub(crate) header: BackupHeader,
-    /// Whether it has the omission marker. It is known after the last record.
-    pub(crate) omits_keys: bool,
+    /// It is known after the last record.
+    pub(crate) completeness: Completeness,
 }
 
 impl BackupReader {
-    pub(crate) fn open(path: &Path) -> io::Result<Self> {
-        let input = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
+    pub(crate) fn open(path: &Path, identity_file: Option<&Path>) -> io::Result<Self> {
+        let input = open_plaintext(path, identity_file)?;
         let mut reader = Self {
             input,
             hasher: Sha256::new(),
             header: BackupHeader::default(),
-            omits_keys: false,
+            completeness: Completeness::Complete,
         };
         if reader.read_array()? != MAGIC {
             return Err(create_format_error("the file is not a nestsig backup"));
@@ -116,8 +131,11 @@ impl BackupReader {
     /// Returns the next key and value, or `None` once the checksum of the whole file has been verified.
     pub(crate) fn read_record(&mut self) -> io::Result<Option<(Bytes, Option<Bytes>)>> {
         let mut key_length = u32::from_be_bytes(self.read_array()?);
-        if key_length == OMISSION_MARKER {
-            self.omits_keys = true;
+        if let OMISSION_MARKER | UNVERIFIED_MARKER = key_length {
+            self.completeness = match key_length {
+                OMISSION_MARKER => Completeness::OmitsKeys,
+                _ => Completeness::Unverified,
+            };
             key_length = u32::from_be_bytes(self.read_array()?);
         }
         if key_length == END_MARKER {

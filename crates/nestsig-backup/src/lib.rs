@@ -4,7 +4,9 @@
 //! contains neither erased values that await a purge nor the Raft state of a replicated member.
 
 mod create;
+mod encryption;
 mod file;
+mod input;
 mod restore;
 mod source;
 mod staging;
@@ -18,8 +20,11 @@ use nestsig_store_postgres::ConnectError;
 use nestsig_store_rocksdb::OpenError;
 use nestsig_store_rocksdb::change_log::CHANGE_LOG_PERIOD;
 
-pub use self::create::{create_backup, create_incremental_backup, visit_records};
-pub use self::restore::{import_backup, restore_backup, restore_partial_backup, verify_backups};
+pub use self::create::{BackupOutput, create_backup, create_incremental_backup, visit_records};
+pub use self::input::BackupInput;
+pub use self::restore::{
+    PartialRestore, import_backup, restore_backup, restore_partial_backup, verify_backups,
+};
 pub use self::source::BackupSource;
 
 const BUFFER_BYTES: usize = 1 << 20;
@@ -55,14 +60,21 @@ pub enum BackupError {
     UnreadableValues { path: PathBuf, unreadable_count: u64, cause: String },
     #[error("the store's log of changes is unreadable: {cause}; take a full backup")]
     UnreadableChanges { cause: StoreError },
-    #[error("some records may be omitted, because a table file is damaged: {cause}")]
+    #[error("some records may be omitted, because the store is damaged: {cause}")]
     UnreadableKeys { cause: StoreError },
     #[error(
-        "a table file is damaged: {cause}; wrote the readable records to {path}, after whose \
-         restore any ID that it lacks, even an expired one, may be signed again; keep the earlier \
-         backups, and take one with the latest of them as --base"
+        "the store is damaged: {cause}; wrote the readable records to {path}, which may lack IDs; \
+         keep the earlier backups, and take one with the latest of them as --base{}",
+        unverified_cause.as_ref().map(|cause| format!(
+            "; its restore withholds all results, which may include erased ones: {cause}"
+        )).unwrap_or_default()
     )]
-    PartialOutput { path: PathBuf, cause: StoreError },
+    PartialOutput { path: PathBuf, cause: StoreError, unverified_cause: Option<String> },
+    #[error(
+        "the results may include erased ones, and are withheld without \
+         --include-unverified-results: {cause}"
+    )]
+    UnverifiedResults { cause: String },
     #[error(
         "{path} is intact, but its store was damaged, so it may lack records; use an earlier backup, \
          or restore this one to a directory with --accept-data-loss"
@@ -72,6 +84,11 @@ pub enum BackupError {
     MissingBase { path: PathBuf },
     #[error("{path} is not an incremental backup whose base is the previous input")]
     WrongBase { path: PathBuf },
+    #[error(
+        "--input: expected one full backup for PostgreSQL; restore the files to a directory, and \
+         back that up"
+    )]
+    IncrementalImport,
     #[error("{path}: {error}")]
     Io { path: PathBuf, error: io::Error },
     #[error(transparent)]

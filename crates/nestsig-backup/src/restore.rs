@@ -3,19 +3,19 @@
 use std::fs::{self, Permissions};
 use std::iter;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use nestsig_chain::{Heads, SETTINGS_KEY, Settings};
-use nestsig_store::{Entry, HORIZON_KEY, Horizon};
+use nestsig_store::{Entry, HORIZON_KEY, Horizon, UNREADABLE_VALUE};
 use nestsig_store_postgres::{PostgresConfig, PostgresImport};
 use nestsig_store_rocksdb::change_log::Change;
 use nestsig_store_rocksdb::directory::{create_directory, lock_directory};
 use nestsig_store_rocksdb::{Database, Durability, OpenError, RocksConfig};
 
-use crate::file::BackupReader;
+use crate::file::Completeness;
 use crate::staging::{create_staging_directory, move_store, remove_incomplete_store};
-use crate::{BUFFER_BYTES, BackupError};
+use crate::{BUFFER_BYTES, BackupError, BackupInput};
 
 const IMPORT_BATCH_ENTRIES: usize = 1024;
 
@@ -25,28 +25,46 @@ const IMPORT_BATCH_ENTRIES: usize = 1024;
 /// `store_directory` must be missing or empty, and may be the root of a volume. An interrupted
 /// restore cannot be mistaken for a complete one, and can be repeated.
 pub fn restore_backup(
-    backup_files: &[impl AsRef<Path>],
+    input: impl Into<BackupInput>,
     store_directory: &Path,
 ) -> Result<u64, BackupError> {
-    let record_count = verify_backups(backup_files)?;
-    create_store(backup_files, store_directory).map(|()| record_count)
+    let input = input.into();
+    let record_count = verify_complete_chain(&input)?;
+    create_store(&input, &[], store_directory).map(|()| record_count)
 }
 
-/// Like [`restore_backup`], but accepts a backup that omits keys. Their IDs can be signed again.
+/// The result of [`restore_partial_backup`].
+#[derive(Debug, PartialEq, Eq)]
+pub struct PartialRestore {
+    /// The number of records in the files.
+    pub record_count: u64,
+    /// The files whose values became [`UNREADABLE_VALUE`], because they may have been erased.
+    pub withheld_paths: Vec<PathBuf>,
+}
+
+/// Like [`restore_backup`], but accepts a backup that omits keys.
 pub fn restore_partial_backup(
-    backup_files: &[impl AsRef<Path>],
+    input: impl Into<BackupInput>,
     store_directory: &Path,
-) -> Result<u64, BackupError> {
-    let (record_count, _) = verify_chain(backup_files)?;
-    create_store(backup_files, store_directory).map(|()| record_count)
+) -> Result<PartialRestore, BackupError> {
+    let input = input.into();
+    let (record_count, completeness) = verify_chain(&input)?;
+    let withheld_paths: Vec<_> = iter::zip(input.paths.clone(), completeness)
+        .filter(|(_, completeness)| {
+            *completeness == Completeness::Unverified && !input.includes_unverified_results
+        })
+        .map(|(path, _)| path)
+        .collect();
+    create_store(&input, &withheld_paths, store_directory)?;
+    Ok(PartialRestore { record_count, withheld_paths })
 }
 
 fn create_store(
-    backup_files: &[impl AsRef<Path>],
+    input: &BackupInput,
+    withheld_paths: &[PathBuf],
     store_directory: &Path,
 ) -> Result<(), BackupError> {
     let convert_error = BackupError::from_io(store_directory);
-    let backup_files: Vec<_> = backup_files.iter().map(AsRef::as_ref).collect();
     create_directory(store_directory).map_err(convert_error)?;
     let output_exists = || BackupError::OutputExists { path: store_directory.into() };
     let _lock = lock_directory(store_directory).map_err(|error| match error {
@@ -59,7 +77,7 @@ fn create_store(
     // The root of a volume may belong to another user.
     let _ = fs::set_permissions(store_directory, Permissions::from_mode(0o700));
     let staging_directory = create_staging_directory(store_directory).map_err(convert_error)?;
-    let result = load_records(&backup_files, &staging_directory)
+    let result = load_records(input, withheld_paths, &staging_directory)
         .and_then(|()| move_store(&staging_directory, store_directory).map_err(convert_error));
     if result.is_err() {
         // A repeat deletes whatever remains.
@@ -68,21 +86,26 @@ fn create_store(
     result
 }
 
-/// Checks that `backup_files` are an intact full backup followed by its intact incremental ones,
-/// none of which omits keys, and returns the number of records in them.
-pub fn verify_backups(backup_files: &[impl AsRef<Path>]) -> Result<u64, BackupError> {
-    match verify_chain(backup_files)? {
-        (record_count, None) => Ok(record_count),
-        (_, Some(path)) => Err(BackupError::PartialInput { path: path.into() }),
+/// Checks that `input` is an intact full backup followed by its intact incremental ones, none of which
+/// omits keys, and returns the number of records in them.
+pub fn verify_backups(input: impl Into<BackupInput>) -> Result<u64, BackupError> {
+    verify_complete_chain(&input.into())
+}
+
+fn verify_complete_chain(input: &BackupInput) -> Result<u64, BackupError> {
+    let (record_count, completeness) = verify_chain(input)?;
+    match completeness.iter().position(|completeness| *completeness != Completeness::Complete) {
+        None => Ok(record_count),
+        Some(index) => Err(BackupError::PartialInput { path: input.paths[index].clone() }),
     }
 }
 
-/// Returns the number of records, and a file that omits keys.
-fn verify_chain(backup_files: &[impl AsRef<Path>]) -> Result<(u64, Option<&Path>), BackupError> {
-    let mut partial_path = None;
+/// Returns the number of records, and the completeness of each file.
+fn verify_chain(input: &BackupInput) -> Result<(u64, Vec<Completeness>), BackupError> {
+    let mut completeness = Vec::new();
     let (mut previous_change, mut record_count): (Option<Change>, _) = (None, 0);
-    for (index, path) in backup_files.iter().map(AsRef::as_ref).enumerate() {
-        let mut reader = BackupReader::open(path).map_err(BackupError::from_io(path))?;
+    for (index, path) in input.paths.iter().enumerate() {
+        let mut reader = input.open_reader(path)?;
         record_count += reader.verify_records().map_err(BackupError::from_io(path))?;
         let header = reader.header;
         if index == 0 && header.base.is_some() {
@@ -92,9 +115,9 @@ fn verify_chain(backup_files: &[impl AsRef<Path>]) -> Result<(u64, Option<&Path>
             return Err(BackupError::WrongBase { path: path.into() });
         }
         previous_change = header.last_change;
-        partial_path = partial_path.or(reader.omits_keys.then_some(path));
+        completeness.push(reader.completeness);
     }
-    Ok((record_count, partial_path))
+    Ok((record_count, completeness))
 }
 
 /// Returns the settings that a backup of release 21bc6881 or earlier implies.
@@ -102,17 +125,23 @@ fn create_unknown_settings() -> Bytes {
     Settings::create_restored_value(None, Heads::default())
 }
 
-fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupError> {
+fn load_records(
+    input: &BackupInput,
+    withheld_paths: &[PathBuf],
+    directory: &Path,
+) -> Result<(), BackupError> {
     let database = Database::open_or_create(&RocksConfig::new(directory), &[])?;
     let mut batch = database.create_batch();
-    for path in backup_files {
+    for path in &input.paths {
+        let is_withheld = withheld_paths.contains(path);
         let convert_error = BackupError::from_io(path);
-        let mut reader = BackupReader::open(path).map_err(convert_error)?;
+        let mut reader = input.open_reader(path)?;
         batch.set_settings(Some(create_unknown_settings()))?;
         while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
             match value {
                 _ if key == SETTINGS_KEY => batch.set_settings(value)?,
                 _ if key == HORIZON_KEY => batch.expire(Horizon::decode(value.as_deref()), &[])?,
+                Some(_) if is_withheld => batch.overwrite(key, UNREADABLE_VALUE.into())?,
                 Some(value) => batch.overwrite(key, value)?,
                 None => batch.delete(&[key])?,
             }
@@ -127,18 +156,23 @@ fn load_records(backup_files: &[&Path], directory: &Path) -> Result<(), BackupEr
     Ok(database.purge()?)
 }
 
-/// Makes the PostgreSQL database of `config` hold exactly the records of the full backup
-/// `backup_file`, and returns the record count.
+/// Makes the PostgreSQL database of `config` hold exactly the records of the single full backup in
+/// `input`, and returns the record count.
 ///
 /// Nothing changes unless the whole file is intact and has every record of the database. An
 /// interrupted import leaves a store that nothing opens, and can be repeated. File reads block the
 /// calling thread.
-pub async fn import_backup(backup_file: &Path, config: PostgresConfig) -> Result<u64, BackupError> {
-    let record_count = verify_backups(&[backup_file])?;
+pub async fn import_backup(
+    input: impl Into<BackupInput>,
+    config: PostgresConfig,
+) -> Result<u64, BackupError> {
+    let input = &input.into();
+    get_single_path(input)?;
+    let record_count = verify_complete_chain(input)?;
     let import = PostgresImport::connect(config).await?;
-    check_existing_records(backup_file, &import).await?;
+    check_existing_records(input, &import).await?;
     import.start_import().await?;
-    let (horizon, settings) = visit_batches(backup_file, async |entries| {
+    let (horizon, settings) = visit_batches(input, async |entries| {
         let stored_values = import.insert_entries(entries).await?;
         iter::zip(entries, stored_values)
             .try_for_each(|(entry, value)| check_value(entry, value.as_ref()))
@@ -149,9 +183,16 @@ pub async fn import_backup(backup_file: &Path, config: PostgresConfig) -> Result
     Ok(record_count)
 }
 
-/// Fails unless inserts alone can make the records of `import` equal to those of `backup_file`.
+fn get_single_path(input: &BackupInput) -> Result<&Path, BackupError> {
+    match &input.paths[..] {
+        [path] => Ok(path),
+        _ => Err(BackupError::IncrementalImport),
+    }
+}
+
+/// Fails unless inserts alone can make the records of `import` equal to those of `input`.
 async fn check_existing_records(
-    backup_file: &Path,
+    input: &BackupInput,
     import: &PostgresImport,
 ) -> Result<(), BackupError> {
     let (stored_count, horizon) = (import.count_records().await?, import.read_horizon().await?);
@@ -159,7 +200,7 @@ async fn check_existing_records(
         return Ok(());
     }
     let mut matching_count = 0;
-    visit_batches(backup_file, async |entries| {
+    visit_batches(input, async |entries| {
         for (entry, value) in iter::zip(entries, import.read_values(entries).await?) {
             if value.is_some() || horizon.refuses_key(&entry.key) {
                 check_value(entry, value.as_ref())?;
@@ -186,14 +227,15 @@ fn check_record_count(actual: u64, expected: u64) -> Result<(), BackupError> {
     Ok(())
 }
 
-/// Passes the client records of the full backup `backup_file` to `visit_batch`, and returns its
+/// Passes the client records of the full backup `input` to `visit_batch`, and returns its
 /// horizon and settings.
 async fn visit_batches(
-    backup_file: &Path,
+    input: &BackupInput,
     mut visit_batch: impl AsyncFnMut(&[Entry]) -> Result<(), BackupError>,
 ) -> Result<(Option<Horizon>, Bytes), BackupError> {
-    let convert_error = BackupError::from_io(backup_file);
-    let mut reader = BackupReader::open(backup_file).map_err(convert_error)?;
+    let path = get_single_path(input)?;
+    let convert_error = BackupError::from_io(path);
+    let mut reader = input.open_reader(path)?;
     let (mut entries, mut horizon, mut settings) = (Vec::new(), None, None);
     while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
         if key == HORIZON_KEY {

@@ -49,6 +49,11 @@ impl BackupSource {
             return Ok(view);
         }
         match view.tolerate_error(describe_missing_checkpoint(&view, &witnessed, quorum_size)) {
+            // Damage explains the missing commits.
+            Some(Some(cause)) if view.get_damage().is_some() => {
+                view.record_unverified_cause(cause);
+                Ok(view)
+            }
             Some(Some(cause)) => Err(BackupError::StaleDirectory { directory, cause }),
             _ => Ok(view),
         }

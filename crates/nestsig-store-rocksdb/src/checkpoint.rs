@@ -29,7 +29,7 @@ use crate::directory::{
 };
 use crate::layout::{RecordIterator, read_value};
 use crate::options::DatabaseOptions;
-use crate::recovery::{check_unverified_open, list_logs, open_read_only, read_manifest_name};
+use crate::recovery::{list_logs, open_read_only, read_manifest_name, verify_completeness};
 use crate::view_database::ViewDatabase;
 use crate::watermark::{StoredWatermark, read_watermark};
 use crate::{Engine, OpenError};
@@ -168,6 +168,16 @@ impl StoreView {
         self.database.get_damage()
     }
 
+    /// Returns the first reason why a value of the view may be an erased one, or another store's.
+    pub fn get_unverified_cause(&self) -> Option<String> {
+        self.database.get_unverified_cause()
+    }
+
+    /// Adds such a reason, which also counts as [damage](Self::get_damage).
+    pub fn record_unverified_cause(&self, cause: String) {
+        self.database.record_unverified_cause(cause);
+    }
+
     /// Returns the value of `key`.
     pub fn get_record(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         Ok(self.database.run_read(|rocksdb| read_value(rocksdb, key))?.map(|located| located.value))
@@ -257,8 +267,8 @@ fn open_and_sync(
     let result = open_read_only(directory, options, watermark);
     let is_verified = result.is_ok();
     let database = ViewDatabase::from_open_result(result, directory, options.clone())?;
-    if !is_verified {
-        check_unverified_open(&database, directory, watermark)?;
+    if !is_verified && let Err(error) = verify_completeness(&database, directory, watermark) {
+        database.record_unverified_cause(error.get_damage().ok_or(error)?);
     }
     // The owner may have left log records in the page cache only.
     (list_logs(directory).and_then(|paths| paths.iter().try_for_each(|path| sync_path(path))))

@@ -3,7 +3,8 @@
 //! RocksDB refuses all writes after such a compaction, and would repeat it after each reopen. An
 //! empty file `NUMBER.damaged` therefore marks the table file. After each open, the compactions of its
 //! column family are suspended until it has been read without an error, and only reads of the damaged block
-//! fail. A purge of values cannot wait, so it [replaces](crate::corrupt_block) their corrupt blocks.
+//! fail. A purge of values cannot wait, so it [replaces](crate::corrupt_block) their corrupt blocks,
+//! and an open [rebuilds](crate::corrupt_index) their indexes.
 
 use std::fs::File;
 use std::io;
@@ -18,7 +19,7 @@ use crate::corrupt_block::{CorruptBlock, evict_cached_pages, list_saved_blocks};
 use crate::layout::VALUES_COLUMN_FAMILY;
 use crate::purge::is_purge_due;
 
-const MARKER_EXTENSION: &str = "damaged";
+pub(crate) const MARKER_EXTENSION: &str = "damaged";
 /// More corrupt blocks than this suggest a fault of the device, which may return the right bytes later.
 const MAX_SAVED_BLOCK_COUNT: usize = 64;
 

@@ -18,10 +18,12 @@ use crate::damaged_tables::verify_damaged_tables;
 use crate::engine::OpenMode;
 use crate::maintenance::PeriodicTask;
 use crate::purge::run_due_purge;
+use crate::small_tables::merge_small_tables;
 use crate::{Engine, OpenError, RECORDS_COLUMN_FAMILY, RocksConfig, damaged_keys};
 
 const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const CHANGE_LOG_TRIM_INTERVAL: Duration = Duration::from_mins(10);
+const TABLE_MERGE_INTERVAL: Duration = Duration::from_secs(5);
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the least time for which a read error must last before its block is replaced.
 const DAMAGE_CHECK_INTERVAL: Duration = Duration::from_millis(2500);
@@ -126,6 +128,10 @@ fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<Per
         PeriodicTask::spawn("store-purge", POLL_INTERVAL, {
             let (engine, delay) = (Arc::clone(engine), config.erasure_purge_delay);
             move || run_due_purge(&engine, delay)
+        })?,
+        PeriodicTask::spawn("store-merge", TABLE_MERGE_INTERVAL, {
+            let engine = Arc::clone(engine);
+            move || merge_small_tables(&engine)
         })?,
         PeriodicTask::spawn("store-changes", CHANGE_LOG_TRIM_INTERVAL, {
             let engine = Arc::clone(engine);

@@ -18,6 +18,7 @@ use rocksdb::{
 use crate::absent_keys::AbsentKeys;
 use crate::chain_state::ChainState;
 use crate::change_log::{CHANGES_COLUMN_FAMILY, ChangeLog};
+use crate::corrupt_index::replace_corrupt_indexes;
 use crate::damaged_tables::{list_damaged_tables, mark_damaged_table};
 use crate::deleted_files::{NewestLog, check_all_files, check_commit_files};
 use crate::directory::{
@@ -419,6 +420,9 @@ fn open_rocksdb(
         let mut existing_names = list_column_families(directory)?.into_iter();
         if let Some(name) = existing_names.find(|name| !column_family_names.contains(name)) {
             return Err(OpenError::UnexpectedColumnFamily { directory: directory.into(), name });
+        }
+        if mode != OpenMode::ReadOnly {
+            replace_corrupt_indexes(directory, &options);
         }
         let read_only = open_read_only(directory, &options, watermark)?;
         let damaged_tables = list_damaged_tables(&read_only, directory)

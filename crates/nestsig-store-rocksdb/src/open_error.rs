@@ -63,6 +63,10 @@ impl OpenError {
     pub(crate) fn get_damage(&self) -> Option<String> {
         match self {
             Self::Corrupt { reason, .. } => Some(reason.clone()),
+            Self::CorruptLog { recovered_commit, synced_commit, .. } => Some(format!(
+                "the write-ahead log is readable up to commit {recovered_commit}, but was synced \
+                 up to {synced_commit}"
+            )),
             // RocksDB reports an `errno` only as text.
             Self::Io { error, .. } => {
                 Some(error.to_string()).filter(|cause| cause.contains("Input/output error"))

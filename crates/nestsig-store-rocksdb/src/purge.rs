@@ -12,8 +12,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use nestsig_store::StoreError;
 use rocksdb::{
-    BottommostLevelCompaction, CompactOptions, DB, IteratorMode, PrefixRange, ReadOptions,
-    WriteBatch, properties,
+    BottommostLevelCompaction, CompactOptions, DB, IteratorMode, LiveFile, PrefixRange,
+    ReadOptions, WriteBatch, properties,
 };
 
 use crate::change_log::CHANGES_COLUMN_FAMILY;
@@ -208,9 +208,8 @@ impl Engine {
         self.damaged_tables.lock().iter().any(|file| file.column_family_name == column_family_name)
     }
 
-    /// RocksDB moves two files to the last level unmerged if one ends with a key's newer version and
-    /// the other starts with its older one.
-    fn merge_split_keys(&self) -> Result<(), StoreError> {
+    /// Returns the table files below level 0 that can be compacted, by column family, level and key.
+    pub(crate) fn list_sorted_tables(&self) -> Result<Vec<LiveFile>, StoreError> {
         let mut files = self.as_raw().live_files()?;
         files.retain(|file| file.level > 0 && !self.has_damaged_table(&file.column_family_name));
         files.sort_by_cached_key(|file| {
@@ -221,7 +220,13 @@ impl Engine {
                 file.end_key.clone(),
             )
         });
-        for [file, next_file] in files.array_windows() {
+        Ok(files)
+    }
+
+    /// RocksDB moves two files to the last level unmerged if one ends with a key's newer version and
+    /// the other starts with its older one.
+    fn merge_split_keys(&self) -> Result<(), StoreError> {
+        for [file, next_file] in self.list_sorted_tables()?.array_windows() {
             if let Some(key) = file.end_key.as_ref().filter(|_| file.end_key == next_file.start_key)
             {
                 self.run_compaction(&file.column_family_name, Some((key, key)), true)?;
@@ -239,7 +244,7 @@ impl Engine {
         self.run_compaction(column_family_name, bounds, bounds.is_none())
     }
 
-    fn run_compaction(
+    pub(crate) fn run_compaction(
         &self,
         column_family_name: &str,
         bounds: Option<(&[u8], &[u8])>,

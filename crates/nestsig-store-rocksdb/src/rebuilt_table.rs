@@ -34,6 +34,9 @@ const MAX_BLOCK_BYTES: usize = 64 << 20;
 /// The number of entries of a written block per key that shares no prefix.
 const RESTART_INTERVAL: usize = 32;
 
+/// The name and the value of a table property.
+pub(crate) type Property = (&'static [u8], Vec<u8>);
+
 pub(crate) struct RebuiltTable {
     pub(crate) content: Vec<u8>,
     /// Whether it has all data blocks.
@@ -49,9 +52,16 @@ struct DataBlock {
 
 /// Returns a table of `size` bytes, as the manifest requires, for the damaged `table` whose last key is
 /// `end_key`. Returns `None` if not even an empty one fits.
-pub(crate) fn rebuild_table(table: &[u8], size: usize, end_key: &[u8]) -> Option<RebuiltTable> {
+pub(crate) fn rebuild_table(
+    table: &[u8],
+    size: usize,
+    end_key: &[u8],
+    properties: &[Property],
+) -> Option<RebuiltTable> {
     let blocks = find_data_blocks(table);
-    (0..=blocks.len()).rev().find_map(|count| write_table(table, &blocks[..count], size, end_key))
+    (0..=blocks.len())
+        .rev()
+        .find_map(|count| write_table(table, &blocks[..count], size, end_key, properties))
 }
 
 /// Returns whether every block of `table`, of any kind, has the right checksum.
@@ -155,6 +165,7 @@ fn write_table(
     blocks: &[DataBlock],
     size: usize,
     end_key: &[u8],
+    extra_properties: &[Property],
 ) -> Option<RebuiltTable> {
     let (mut content, mut index) = (Vec::with_capacity(size), Vec::new());
     for (block_index, DataBlock { range, last_key, .. }) in blocks.iter().enumerate() {
@@ -177,11 +188,14 @@ fn write_table(
         append_block(&mut content, &encode_block(entries), NO_COMPRESSION)
     };
     let index_handle = append_entries(&index);
-    let properties_handle = append_entries(&[
+    let mut properties: Vec<Property> = vec![
         // Binary search.
         (b"rocksdb.block.based.table.index.type", vec![0; 4]),
         (b"rocksdb.index.key.is.user.key", vec![1]),
-    ]);
+    ];
+    properties.extend_from_slice(extra_properties);
+    properties.sort();
+    let properties_handle = append_entries(&properties);
     let metaindex_handle = append_entries(&[(b"rocksdb.properties", properties_handle)]);
     let mut footer = [vec![XXH3_CHECKSUM], metaindex_handle, index_handle].concat();
     footer.resize(FOOTER_BYTES - size_of::<u32>() - size_of::<u64>(), 0);

@@ -82,9 +82,8 @@ fn find_synced_commit(directory: &Path, watermark: StoredWatermark) -> io::Resul
     Ok(watermark.synced_commit.max(find_last_logged_commit(directory)?.saturating_sub(1)))
 }
 
-/// Fails if `database`, which was opened despite a damaged table file, lacks writes for another reason.
-/// Such a gap could hide an erasure. If the damage has the counters, only the files' own structure shows one.
-pub(crate) fn check_unverified_open(
+/// Fails unless the log and the counters show that `database`, whose verified open has failed, lacks no write.
+pub(crate) fn verify_completeness(
     database: &ViewDatabase,
     directory: &Path,
     watermark: StoredWatermark,
@@ -92,33 +91,18 @@ pub(crate) fn check_unverified_open(
     let synced_commit = find_synced_commit(directory, watermark)
         .map_err(|error| OpenError::from_io(directory, error))?;
     check_logs(directory, synced_commit)?;
-    if let Ok(recovered_commit) = database.run_read(|rocksdb| Ok(read_commit_number(rocksdb)?))
-        && recovered_commit < synced_commit
-    {
+    let create_error = |reason| OpenError::Corrupt { directory: directory.into(), reason };
+    if !watermark.has_write_counter {
+        return Err(create_error("its format version has no write counter".into()));
+    }
+    let (recovered_commit, values) = database
+        .run_read(|rocksdb| Ok((read_commit_number(rocksdb)?, WriteCounter::read_values(rocksdb)?)))
+        .map_err(|error| create_error(format!("its write counter is unreadable: {error}")))?;
+    if recovered_commit < synced_commit {
         let directory = directory.into();
         return Err(OpenError::CorruptLog { directory, recovered_commit, synced_commit });
     }
-    if let Ok(values) = database.run_read(|rocksdb| Ok(WriteCounter::read_values(rocksdb)?)) {
-        return WriteCounter::from_values(values, directory).map(drop);
-    }
-    let rocksdb = &database.get_instance().rocksdb;
-    let listed_files =
-        rocksdb.live_files().map_err(|error| OpenError::from_rocksdb(directory, error))?;
-    let listed: HashSet<_> =
-        listed_files.iter().map(|file| directory.join(file.name.trim_start_matches('/'))).collect();
-    let present = list_numbered_files(directory, "sst")
-        .map_err(|error| OpenError::from_io(directory, error))?;
-    let present = HashSet::from_iter(present);
-    // A manifest that has lost a compaction lists its inputs instead of its outputs.
-    let Some((missing, unlisted)) =
-        listed.difference(&present).min().zip(present.difference(&listed).min())
-    else {
-        return Ok(());
-    };
-    let (missing, unlisted) = (missing.display(), unlisted.display());
-    let reason =
-        format!("its manifest is incomplete: it lists the missing {missing}, but not {unlisted}");
-    Err(OpenError::Corrupt { directory: directory.into(), reason })
+    WriteCounter::from_values(values, directory).map(drop)
 }
 
 /// Fails if the log has an invalid record before the end of its synced commits, which a replay without

@@ -3,6 +3,7 @@
 //! When a read fails at a table file that RocksDB cannot open or search, the database reopens with a
 //! [rebuilt](crate::rebuilt_table) copy of it. No file of the store changes. After that, or if a check could
 //! not be completed, [`ViewDatabase::get_damage`] returns an error: the records may not pass as the whole store.
+//! If nothing shows that each value is its key's last one, [`ViewDatabase::get_unverified_cause`] returns why.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
@@ -20,6 +21,7 @@ use crate::corrupt_block::CorruptBlock;
 use crate::options::DatabaseOptions;
 use crate::rebuilt_table::{are_all_blocks_intact, rebuild_table};
 use crate::recovery::{FileCopies, open_with_replaced_tables};
+use crate::table_identity::{Manifest, TableIdentity};
 
 /// Bounds the total size of the rebuilt files, each of which is in memory up to four times.
 const MAX_REBUILT_BYTES: usize = 512 << 20;
@@ -40,7 +42,10 @@ struct State {
     attempted_names: HashSet<String>,
     /// Whether [`ViewDatabase::find_damaged_table`] has found none.
     has_search_failed: bool,
+    /// Whether [`ViewDatabase::verify_table_identities`] has run.
+    has_checked_identities: bool,
     first_error: Option<StoreError>,
+    unverified_cause: Option<String>,
 }
 
 pub(crate) struct ViewDatabase {
@@ -50,7 +55,7 @@ pub(crate) struct ViewDatabase {
 }
 
 impl ViewDatabase {
-    /// Takes the `result` of a verified open of `directory`. If that has failed at a table file, opens the
+    /// Takes the `result` of a verified open of `directory`. If that has failed at a damaged file, opens the
     /// database without the checks.
     pub(crate) fn from_open_result(
         result: Result<DB, OpenError>,
@@ -65,7 +70,9 @@ impl ViewDatabase {
                 instance: instance.into(),
                 attempted_names: HashSet::new(),
                 has_search_failed: false,
+                has_checked_identities: false,
                 first_error: None,
+                unverified_cause: None,
             }),
         };
         let error = match result {
@@ -77,10 +84,9 @@ impl ViewDatabase {
         };
         let open_damaged_database = |cause: String| {
             let database = create_database(open_instance(directory, &options, HashMap::new())?);
-            let names_table = cause.contains(".sst");
-            let cause = StoreError::Unavailable(cause);
-            database.record_damage(cause.clone());
-            (names_table || database.replace_table(&cause)).then_some(database)
+            database.record_damage(StoreError::Unavailable(cause));
+            database.verify_table_identities();
+            Some(database)
         };
         error.get_damage().and_then(open_damaged_database).ok_or(error)
     }
@@ -107,6 +113,7 @@ impl ViewDatabase {
         let Some(instance) = self.open_with_rebuilt_table(error) else { return false };
         self.state.lock().instance = instance.into();
         self.record_damage(error.clone());
+        self.verify_table_identities();
         true
     }
 
@@ -116,6 +123,51 @@ impl ViewDatabase {
 
     pub(crate) fn get_damage(&self) -> Option<StoreError> {
         self.state.lock().first_error.clone()
+    }
+
+    /// Records that a value may be an erased one, or another store's.
+    pub(crate) fn record_unverified_cause(&self, cause: String) {
+        self.record_damage(StoreError::Unavailable(cause.clone()));
+        self.state.lock().unverified_cause.get_or_insert(cause);
+    }
+
+    pub(crate) fn get_unverified_cause(&self) -> Option<String> {
+        self.state.lock().unverified_cause.clone()
+    }
+
+    /// Compares the unique IDs, which RocksDB does not once it accepts rebuilt files. An intact file with
+    /// another ID counts as missing.
+    fn verify_table_identities(&self) {
+        let has_checked = std::mem::replace(&mut self.state.lock().has_checked_identities, true);
+        if !has_checked && self.exclude_foreign_tables().is_none() {
+            self.record_unverified_cause("the unique IDs of the table files are unreadable".into());
+        }
+    }
+
+    fn exclude_foreign_tables(&self) -> Option<()> {
+        let (instance, mut foreign_tables) = (self.get_instance(), ReplacedTables::new());
+        let manifest = Manifest::read_from_directory(&self.directory).ok()?;
+        for file in instance.rocksdb.live_files().ok()? {
+            let name = get_file_name(&file);
+            let identity = TableIdentity::read_from_file(&self.directory.join(name));
+            if identity.as_ref().is_some_and(|identity| manifest.has_table(identity)) {
+                continue;
+            }
+            self.record_unverified_cause(format!(
+                "table file {name} is missing, or lacks the unique ID that the manifest lists"
+            ));
+            if identity.is_some() && are_all_blocks_intact(&self.read_table(&file)) {
+                let table = rebuild_table(&[], file.size, file.end_key.as_deref()?, &[])?;
+                foreign_tables.insert(name.into(), table.content);
+                self.state.lock().attempted_names.insert(file.name);
+            }
+        }
+        if !foreign_tables.is_empty() {
+            let tables = instance.rebuilt_tables.clone().into_iter().chain(foreign_tables);
+            let instance = open_instance(&self.directory, &self.options, tables.collect())?;
+            self.state.lock().instance = instance.into();
+        }
+        Some(())
     }
 
     fn open_with_rebuilt_table(&self, error: &StoreError) -> Option<Instance> {
@@ -138,7 +190,8 @@ impl ViewDatabase {
         {
             return None;
         }
-        let table = rebuild_table(&self.read_table(file), file.size, file.end_key.as_deref()?)?;
+        let table =
+            rebuild_table(&self.read_table(file), file.size, file.end_key.as_deref()?, &[])?;
         // RocksDB then reads the blocks behind the damage, which the copy lacks.
         if !table.is_complete && is_last_block_readable(&instance.rocksdb, file) {
             return None;

@@ -9,16 +9,11 @@ with a purge delay of 1 s. An index that is still in the block cache hides the d
 
 **Cause** A purge rewrites the whole file, and can give up only a corrupt block of values.
 
-**Fix** Open. An attempt replaced the corrupt partition of the index with an empty block, as for a block of values. The scenario passed, but the purge then
+**Fix** The reopen that follows the failed compaction replaces the file with a rebuilt one, if every data block has the right checksum and the last one ends at the
+manifest's key. The new file keeps the three properties from which RocksDB derives its unique ID, so that check stays on. If those bytes are the damaged ones, purges stay suspended.
+
+An earlier attempt replaced the corrupt partition of the index with an empty block, as for a block of values. The scenario passed, but the purge then
 deleted every block that the partition had listed: 3,183 intact values in a store of 50,000, of which no byte was left. No call could read them before
 either, but their last copy is worth more than a timely purge, so the attempt was withdrawn.
 
-A safe version must first save those blocks. Their offsets are only in the neighbouring partitions, which RocksDB's C API does not expose, so it needs a
-parser of the table format. Saving the whole file would keep the erased signature.
-
-[Backups](corrupt-first-key-block-prevents-backup.md) now have such a parser, but only for a copy in memory. Replacing a live file with that copy was not attempted: it has
-no unique ID, so every open of the store would have to skip RocksDB's check against swapped files, and a fault in the parser would destroy the only copy.
-
-An earlier backup and a new `store backup --base` restore every record into a store without the erased values.
-
-**Tests** The scenario, which is expected to fail.
+**Tests** The scenario.

@@ -9,7 +9,6 @@
 **Cause** A missing table file beside an unlisted one is [taken for a truncated manifest](partial-backup-skips-damaged-log.md), whose backup could bring back erased signatures.
 The output of an interrupted flush or compaction is unlisted too.
 
-**Fix** Open. The write counter now decides where it is readable, but the missing file may hold it. Counting the logs that precede the unlisted file would
-recognize an interrupted flush, but not an interrupted compaction, and was not built. The check stays, since the bug that it prevents is worse.
+**Fix** The comparison of file lists is gone: [a backup that cannot be verified](store-salvage.md) is written, and its restore withholds the results.
 
-**Tests** The scenario is expected to fail.
+**Tests** The scenario.

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from support.assertions import IS_CONTROL, check_promise, require
+from support.backups import export_restored_backup
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
@@ -27,6 +28,6 @@ def test_damaged_file_blocks_backup(file_name: str) -> None:
             "store", "backup", "--config", config_path, "--output", backup_path
         )
         check_promise(
-            status == 0 and b"payment" in backup_path.read_bytes(),
+            status == 0 and "payment" in export_restored_backup(backup_path),
             f"store backup exited with {status}: {output}",
         )

@@ -9,7 +9,7 @@ import contextlib
 import pytest
 
 from stores.test_corrupt_block_keeps_erased_signature import MIN_SESSION_COUNT
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import finish_bench, start_bench
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -19,7 +19,6 @@ from support.processes import restart_and_wait
 pytestmark = pytest.mark.under_load
 
 
-@known_issue
 def test_corrupt_index_keeps_erased_signature() -> None:
     with create_two_signer_cluster("--erasure-purge-delay-s", 1) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

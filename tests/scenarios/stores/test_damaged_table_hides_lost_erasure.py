@@ -1,8 +1,8 @@
 """An embedded store has two faults: the footer of its oldest table file is damaged, and the
 manifest or the log loses its last records, which include an erasure.
 
-Expected (docs/storage.md, Corrupt blocks): no backup has the erased signature. With `--control`, no
-table file is damaged.
+Expected (docs/storage.md, Corrupt blocks): the restored store has the ID, but not the erased
+signature. With `--control`, no table file is damaged.
 """
 
 import os
@@ -12,6 +12,7 @@ import pytest
 
 from support.api import sign_until_recorded
 from support.assertions import IS_CONTROL, check_promise, require
+from support.backups import export_restored_backup
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
 from support.config import get_config_path, get_store_directory
@@ -40,7 +41,7 @@ def test_damaged_table_hides_lost_erasure(truncated_file):
         if truncated_file == "manifest":
             run_setup_command("store", "backup", *source, "--output", root / "erased")
         else:
-            # With --config, the bookmarks show that the log's end is missing.
+            # With --config, the witnesses show that the log's end is missing.
             source = ("--directory", store)
         cluster.wait_until_signing("t")
         cluster.kill_process(coordinator)
@@ -51,13 +52,9 @@ def test_damaged_table_hides_lost_erasure(truncated_file):
             content = table_path.read_bytes()
             table_path.write_bytes(content[:-MAGIC_NUMBER_BYTES] + bytes(MAGIC_NUMBER_BYTES))
         _, output = run_command("store", "backup", *source, "--output", root / "backup")
-        exported = ""
-        for backup_path in root.glob("backup*"):
-            restore = ("store", "restore", "--input", backup_path, "--directory", root / "restored")
-            run_setup_command(*restore, "--accept-data-loss")
-            status, exported = run_command("store", "export", "--directory", root / "restored")
-            require(status == 0, exported[-300:])
-        require(exported or truncated_file in output, f"the backup failed otherwise: {output}")
+        [backup_path] = root.glob("backup*")
+        exported = export_restored_backup(backup_path)
+        check_promise("revoked" in exported, f"the backup lacks the ID: {output}")
         check_promise(
             signature not in exported,
             f"the restored store has the erased signature; the backup printed: {output}",

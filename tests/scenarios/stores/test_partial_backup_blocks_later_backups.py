@@ -8,6 +8,7 @@ Expected (docs/storage.md, Corrupt blocks): each full backup saves the readable 
 import json
 
 from support.assertions import IS_CONTROL, check_promise, require
+from support.backups import export_restored_backup
 from support.deployment import Deployment, read_blocks
 
 BENCH_SCRIPT = (
@@ -42,6 +43,6 @@ def test_partial_backup_blocks_later_backups():
         for session_id in ("first-session", "second-session"):
             require(deployment.sign_message("--session-id", session_id)[0] == 0, "no signature")
             _, output = deployment.run_script("operator", script)
-            paths = (directory / "backup").iterdir()
-            is_saved = any(session_id.encode() in path.read_bytes() for path in paths)
+            paths = (directory / "backup").glob("records.*")
+            is_saved = any(session_id in export_restored_backup(path) for path in paths)
             check_promise(is_saved, f"no backup has {session_id}; the block printed:\n{output}")

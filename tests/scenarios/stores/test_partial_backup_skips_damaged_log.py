@@ -2,15 +2,17 @@
 and one in the footer of a table file.
 
 Expected (docs/storage.md, Corrupt blocks): a backup with a damaged footer has every record, and a
-damaged log is named. So no backup has the erased signature. With `--control`, the footer is intact.
+damaged log is named. So its restore lacks the erased signature. With `--control`, the footer is
+intact.
 """
 
 from pathlib import Path
 
 from support.api import get_error_code, sign_until_recorded
 from support.assertions import IS_CONTROL, check_promise, require
+from support.backups import export_restored_backup
 from support.cluster import create_two_signer_cluster
-from support.commands import run_command, run_setup_command
+from support.commands import run_command
 from support.config import get_config_path, get_store_directory
 from support.processes import restart_and_wait
 
@@ -50,13 +52,9 @@ def test_partial_backup_skips_damaged_log():
         _, output = run_command(
             "store", "backup", "--config", get_config_path(coordinator), "--output", root / "backup"
         )
-        exported = ""
-        for path in root.glob("backup*"):
-            restore = ("store", "restore", "--input", path, "--directory", root / "restored")
-            run_setup_command(*restore, "--accept-data-loss")
-            status, exported = run_command("store", "export", "--directory", root / "restored")
-            require(status == 0, exported[-300:])
-        require(exported or "write-ahead log" in output, f"the backup failed otherwise: {output}")
+        [backup_path] = root.glob("backup*")
+        exported = export_restored_backup(backup_path)
+        check_promise("write-ahead log" in output, f"the backup names no log: {output}")
         check_promise(
             signature not in exported,
             f"the restored store has the erased signature; the backup printed: {output}",

@@ -1,7 +1,7 @@
 """A session is signed and erased. After a crash, the store lacks the write-ahead log with the
 erasure, and the end of the table file with its commit number.
 
-Expected (R4, R6): the backup names the missing log, or lacks the erased signature. With
+Expected (R4, R6): the restored store has the ID, but not the erased signature. With
 `--control`, the table file is intact.
 """
 
@@ -9,16 +9,16 @@ import os
 from pathlib import Path
 
 from support.api import sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
+from support.backups import export_restored_backup
 from support.cluster import create_two_signer_cluster
-from support.commands import run_command, run_setup_command
+from support.commands import run_command
 from support.config import get_store_directory
 from support.processes import restart_and_wait
 
 SESSION_ID = "revoked-commitment"
 
 
-@known_issue
 def test_partial_backup_skips_missing_log() -> None:
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
@@ -42,13 +42,8 @@ def test_partial_backup_skips_missing_log() -> None:
         _, output = run_command(
             "store", "backup", "--directory", store, "--output", root / "backup"
         )
-        exported = ""
-        for path in root.glob("backup*"):
-            restore = ("store", "restore", "--input", path, "--directory", root / "restored")
-            run_setup_command(*restore, "--accept-data-loss")
-            status, exported = run_command("store", "export", "--directory", root / "restored")
-            require(status == 0, exported[-300:])
+        exported = export_restored_backup(root / "backup.partial")
         check_promise(
-            signature not in exported or "write-ahead log" in output,
-            f"the restored store has the erased signature; the backup printed: {output}",
+            signature not in exported and SESSION_ID in exported,
+            f"the restored store has the erased signature, or lacks its ID: {output}",
         )

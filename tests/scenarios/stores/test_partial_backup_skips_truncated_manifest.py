@@ -1,8 +1,8 @@
 """The manifest of an embedded store loses its last records, which include a compaction and the
 flush of an erasure. No table file or log is damaged.
 
-Expected (docs/storage.md, Corrupt blocks): no backup has a signature whose erasure may have been in
-a lost file. With `--control`, the manifest is intact.
+Expected (docs/storage.md, Corrupt blocks): no restore has a signature whose erasure may have been
+in a lost file. With `--control`, the manifest is intact.
 """
 
 import os
@@ -10,6 +10,7 @@ from pathlib import Path
 
 from support.api import sign_until_recorded
 from support.assertions import IS_CONTROL, check_promise, require
+from support.backups import export_restored_backup
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
 from support.config import get_config_path, get_store_directory
@@ -43,13 +44,9 @@ def test_partial_backup_skips_truncated_manifest():
         if not IS_CONTROL:
             os.truncate(manifest_path, manifest_bytes)
         _, output = run_command(*backup, root / "backup")
-        exported = ""
-        for path in root.glob("backup*"):
-            restore = ("store", "restore", "--input", path, "--directory", root / "restored")
-            run_setup_command(*restore, "--accept-data-loss")
-            status, exported = run_command("store", "export", "--directory", root / "restored")
-            require(status == 0, exported[-300:])
-        require(exported or "manifest" in output, f"the backup failed otherwise: {output}")
+        [backup_path] = root.glob("backup*")
+        exported = export_restored_backup(backup_path)
+        require(IS_CONTROL or "manifest" in output, f"the backup failed otherwise: {output}")
         check_promise(
             signature not in exported,
             f"the restored store has the erased signature; the backup printed: {output}",

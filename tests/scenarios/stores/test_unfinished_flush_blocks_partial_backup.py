@@ -7,7 +7,7 @@ Expected (docs/storage.md, Corrupt blocks): a backup of a store with a missing t
 
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command, run_setup_command
 from support.concurrency import wait_until
@@ -15,7 +15,6 @@ from support.config import get_config_path, get_store_directory
 from support.disk_faults import FaultyDisk
 
 
-@known_issue
 def test_unfinished_flush_blocks_partial_backup():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

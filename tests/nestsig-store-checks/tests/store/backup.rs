@@ -4,8 +4,10 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use nestsig_backup::{
-    BackupError, create_backup, create_incremental_backup, restore_backup, verify_backups,
+    BackupError, BackupInput, BackupOutput, create_backup, create_incremental_backup,
+    restore_backup, verify_backups,
 };
+use nestsig_config::KeyProtection;
 use nestsig_store::testing::{RecordWrites, copy_directory};
 use nestsig_store::{Entry, Horizon};
 use nestsig_store_rocksdb::OpenError;
@@ -197,4 +199,56 @@ fn incremental_backup_refuses_a_base_without_a_counted_change() {
     create_backup(&other, &base).unwrap();
     let result = create_incremental_backup(&source, &base, &output);
     assert!(matches!(result, Err(BackupError::UnusableBase { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn encrypted_backup_needs_its_key_and_extends_an_unencrypted_one() {
+    let (directory, backup_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let [source, base, destination, key, moved_key] =
+        ["source", "base", "destination", "key", "moved"].map(|name| directory.path().join(name));
+    let path = backup_directory.path().join("backup");
+    insert_records(&open_store(&source), 0..10).await;
+    create_backup(&source, &base).unwrap();
+    insert_records(&open_store(&source), 10..1000).await;
+    KeyProtection::create_identity_file(&key).unwrap();
+    let output = BackupOutput { path: path.clone(), identity_file: Some(key.clone()) };
+    create_incremental_backup(&source, &base, output).unwrap();
+    assert!(!is_value_on_disk(backup_directory.path(), 10));
+    assert_eq!(verify_backups(&[&base, &path]).unwrap(), 1000);
+
+    fs::rename(&key, &moved_key).unwrap();
+    for _ in ["missing", "replaced"] {
+        let message = verify_backups(&[&base, &path]).unwrap_err().to_string();
+        assert!(message.contains("expected --identity-file"), "{message}");
+        let _ = KeyProtection::create_identity_file(&key);
+    }
+    let create_input =
+        || BackupInput { identity_file: Some(moved_key.clone()), ..(&[&base, &path]).into() };
+    restore_backup(create_input(), &destination).unwrap();
+    assert_records_present(&open_store(&destination), 0..1000).await;
+
+    let content = fs::read(&path).unwrap();
+    for offset in (0..content.len()).step_by(content.len() / 20).chain([content.len() - 1]) {
+        let mut changed = content.clone();
+        changed[offset] ^= 1;
+        for damaged in [&changed[..], &content[..offset]] {
+            fs::write(&path, damaged).unwrap();
+            assert!(verify_backups(create_input()).is_err(), "offset {offset}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn table_file_count_does_not_follow_the_flush_count() {
+    let directory = tempdir().unwrap();
+    for index in 0..100 {
+        insert_records(&open_store(directory.path()), index..index + 1).await;
+    }
+    let store = open_store(directory.path());
+    let count_tables = || {
+        let paths = directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst")).count()
+    };
+    wait_until("the small table files are merged", async || count_tables() < 50).await;
+    assert_records_present(&store, 0..100).await;
 }

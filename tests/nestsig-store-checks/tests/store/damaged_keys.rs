@@ -87,7 +87,7 @@ async fn backup_and_export_have_exactly_the_readable_records() {
 
     drop(store);
     let (files, mut exported_count) = (read_files(&directory), 0);
-    let result = visit_records(&directory, |entry| {
+    let result = visit_records(&directory, false, |entry| {
         exported_count += usize::from(entry.value != UNREADABLE_VALUE);
         Ok(())
     });

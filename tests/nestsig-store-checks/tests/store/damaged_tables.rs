@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use nestsig_backup::{
-    BackupError, create_backup, create_incremental_backup, restore_partial_backup, verify_backups,
-    visit_records,
+    BackupError, BackupInput, create_backup, create_incremental_backup, restore_partial_backup,
+    verify_backups, visit_records,
 };
 use nestsig_store::testing::{RecordWrites, generate_entry};
 use nestsig_store::{Consistency, HORIZON_KEY, Horizon, RecordStore, UNREADABLE_VALUE};
@@ -72,7 +72,7 @@ fn write_with_changed_bit(path: &Path, table: &[u8], offset: usize) {
 
 fn export_records(directory: &Path) -> (Records, Result<(), BackupError>) {
     let mut records = Records::new();
-    let result = visit_records(directory, |entry| {
+    let result = visit_records(directory, true, |entry| {
         assert_eq!(records.insert(entry.key, entry.value), None);
         Ok(())
     });
@@ -89,7 +89,8 @@ async fn restore_damaged_store(directory: &Path) -> (Records, Horizon) {
     assert!(!file.exists());
     assert!(files.iter().all(|(path, content)| fs::read(path).unwrap() == *content));
     assert!(matches!(verify_backups(&[&path]), Err(BackupError::PartialInput { .. })));
-    restore_partial_backup(&[path], &restored).unwrap();
+    let input = BackupInput { includes_unverified_results: true, ..(&path).into() };
+    restore_partial_backup(input, &restored).unwrap();
     let values = open_store(&restored).get(vec![HORIZON_KEY.into()], Consistency::Local).await;
     (export_records(&restored).0, Horizon::decode(values.unwrap()[0].as_deref()))
 }
@@ -185,6 +186,59 @@ async fn incremental_backup_of_an_open_store_survives_a_damaged_index_of_its_cha
     write_with_changed_bit(&path, &table, read_data_size(&table) + 1);
     let result = create_incremental_backup(&directory, &base, &next);
     let Err(BackupError::PartialOutput { path, .. }) = result else { panic!("{result:?}") };
-    assert_eq!(restore_partial_backup(&[base, path], &restored).unwrap(), 40);
+    assert_eq!(restore_partial_backup(&[base, path], &restored).unwrap().record_count, 40);
     assert_eq!(get_record(&open_store(&restored), 39).await, Some(generate_entry(39).value));
+}
+
+/// Returns the records after the default restore of a backup that must be partial.
+fn restore_verified_records(directory: &Path) -> Records {
+    let parent = tempdir().unwrap();
+    let result = create_backup(directory, &parent.path().join("backup"));
+    let Err(BackupError::PartialOutput { path, .. }) = result else { panic!("{result:?}") };
+    restore_partial_backup(&path, &parent.path().join("restored")).unwrap();
+    export_records(&parent.path().join("restored")).0
+}
+
+#[tokio::test]
+async fn results_are_withheld_unless_the_counters_and_unique_ids_are_verified() {
+    let directory = tempdir().unwrap();
+    let expected = create_store(directory.path(), 20).await;
+    let withheld: Records =
+        expected.keys().map(|key| (key.clone(), UNREADABLE_VALUE.into())).collect();
+    for name in ["records", "values", "default"] {
+        let (path, table) = read_table(directory.path(), name);
+        write_with_changed_bit(&path, &table, table.len() - 1);
+        assert!(restore_verified_records(directory.path()) == expected, "{name}");
+        fs::write(&path, &table[..read_data_size(&table)]).unwrap();
+        let actual = restore_verified_records(directory.path());
+        assert!(actual.len() >= 10 && actual.values().all(|value| value == UNREADABLE_VALUE));
+        fs::write(path, table).unwrap();
+    }
+    let (path, table) = read_table(directory.path(), "default");
+    write_with_changed_bit(&path, &table, 20);
+    assert!(restore_verified_records(directory.path()) == withheld);
+    let result = visit_records(directory.path(), false, |entry| {
+        assert_eq!(entry.value, UNREADABLE_VALUE);
+        Ok(())
+    });
+    assert!(matches!(result, Err(BackupError::UnverifiedResults { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn table_file_of_another_store_is_never_read() {
+    let [directory, other_directory] = [(); 2].map(|()| tempdir().unwrap());
+    let expected = create_store(directory.path(), 20).await;
+    let other_store = open_store(other_directory.path());
+    insert_records(&other_store, 100..140).await;
+    drop(other_store);
+    drop(open_store(other_directory.path()));
+    let (path, _) = read_table(directory.path(), "values");
+    fs::write(path, read_table(other_directory.path(), "values").1).unwrap();
+    let (path, table) = read_table(directory.path(), "default");
+    write_with_changed_bit(&path, &table, table.len() - 1);
+
+    let (mut actual, _) = restore_damaged_store(directory.path()).await;
+    assert!(actual.keys().eq(expected.keys()));
+    actual.retain(|_, value| value != UNREADABLE_VALUE);
+    assert!(actual.iter().all(|(key, value)| expected[key] == value));
 }

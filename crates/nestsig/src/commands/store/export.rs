@@ -28,9 +28,12 @@ struct Line<'a> {
     fields: Value,
 }
 
-pub(super) fn export_directory(source: BackupSource) -> Result<()> {
+pub(super) fn export_directory(
+    source: BackupSource,
+    includes_unverified_results: bool,
+) -> Result<()> {
     let mut output = LineWriter::new();
-    visit_records(source, |entry| output.write_line(entry))?;
+    visit_records(source, includes_unverified_results, |entry| output.write_line(entry))?;
     output.finish_export()
 }
 

@@ -1,6 +1,7 @@
 //! `nestsig store`: creation, backup, restore, export and replication of the record store.
 
 mod coordinators;
+mod encryption;
 mod export;
 mod lifecycle;
 mod replication;
@@ -10,8 +11,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_backup::{
-    BackupSource, create_backup, create_incremental_backup, import_backup, restore_backup,
-    restore_partial_backup, verify_backups,
+    BackupInput, BackupOutput, BackupSource, create_backup, create_incremental_backup,
+    import_backup, restore_backup, restore_partial_backup, verify_backups,
 };
 use nestsig_chain::compute_quorum_size;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
@@ -20,8 +21,9 @@ use nestsig_server::store_settings::{build_postgres_config, create_admin_client}
 use nestsig_server::store_witnesses::collect_checkpoints;
 use nestsig_store_postgres::PostgresConfig;
 
+use self::encryption::EncryptionOptions;
 pub(crate) use self::lifecycle::create_embedded_store;
-use crate::commands::print_line;
+use crate::commands::{print_line, print_warning};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -37,18 +39,20 @@ pub(crate) enum Command {
     Recover(lifecycle::RecoverArguments),
     /// Give a stopped coordinator of an earlier release its store witnesses. It can be repeated.
     Upgrade(upgrade::Arguments),
-    /// Write the records of a running or stopped coordinator to a new file.
+    /// Write the records of a running or stopped coordinator to a new encrypted file.
     Backup(BackupArguments),
     /// Check that backup files are intact, and form a chain that `restore` accepts.
-    Verify {
-        /// A full backup, followed by the incremental backups that build on it, in order.
-        #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
-        input: Vec<PathBuf>,
-    },
+    Verify(InputOptions),
     /// Create a store from a backup. Sessions recorded after the backup are lost.
     Restore(RestoreArguments),
     /// Print every record as one line of JSON, signatures included.
-    Export(Source),
+    Export {
+        #[command(flatten)]
+        source: Source,
+        /// Print the results of a damaged store even if it may have lost their erasures.
+        #[arg(long)]
+        include_unverified_results: bool,
+    },
     /// List the coordinators of a PostgreSQL store, or remove one that will not run again.
     Coordinators(coordinators::Arguments),
     #[command(flatten)]
@@ -76,17 +80,34 @@ pub(crate) struct BackupArguments {
     /// The backup file to create. It must not exist.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    #[command(flatten)]
+    encryption: EncryptionOptions,
     /// Confirm that the --directory of a replicated member may lack acknowledged records.
     #[arg(long, conflicts_with = "config")]
     accept_data_loss: bool,
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("destination").required(true))]
-pub(crate) struct RestoreArguments {
+pub(crate) struct InputOptions {
     /// A full backup, followed by the incremental backups that build on it, in order.
     #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
     input: Vec<PathBuf>,
+    /// The file with the backups' key [default: the path that it had during each backup].
+    #[arg(long, value_name = "FILE")]
+    identity_file: Option<PathBuf>,
+}
+
+impl From<InputOptions> for BackupInput {
+    fn from(InputOptions { input, identity_file }: InputOptions) -> Self {
+        Self { paths: input, identity_file, includes_unverified_results: false }
+    }
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("destination").required(true))]
+pub(crate) struct RestoreArguments {
+    #[command(flatten)]
+    input: InputOptions,
     /// The store directory to create. It must be missing or empty.
     #[arg(long, group = "destination")]
     directory: Option<PathBuf>,
@@ -96,9 +117,12 @@ pub(crate) struct RestoreArguments {
     /// The PEM file of the CA that issued the PostgreSQL server's certificate.
     #[arg(long, value_name = "FILE", conflicts_with = "directory")]
     postgres_ca_certificate: Option<PathBuf>,
-    /// Accept a partial backup of a damaged store. The IDs that it lacks can be signed again.
+    /// Accept a partial backup of a damaged store, which may lack IDs.
     #[arg(long, conflicts_with = "postgres_url_file")]
     accept_data_loss: bool,
+    /// Restore the results of a partial backup even if its store may have lost their erasures.
+    #[arg(long, requires = "accept_data_loss")]
+    include_unverified_results: bool,
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
@@ -107,11 +131,13 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Recover(arguments) => lifecycle::accept_loss(arguments),
         Command::Upgrade(arguments) => upgrade::upgrade_store(arguments),
         Command::Backup(arguments) => run_backup(&arguments),
-        Command::Verify { input } => {
-            print_line(format!("Verified {} records.", verify_backups(&input)?))
+        Command::Verify(input) => {
+            print_line(format!("Verified {} records.", verify_backups(input)?))
         }
         Command::Restore(arguments) => run_restore(arguments),
-        Command::Export(source) => run_export(&source),
+        Command::Export { source, include_unverified_results } => {
+            run_export(&source, include_unverified_results)
+        }
         Command::Coordinators(arguments) => coordinators::run(arguments),
         Command::Replication(command) => replication::run(command),
     }
@@ -133,26 +159,29 @@ impl Source {
 }
 
 fn run_backup(arguments: &BackupArguments) -> Result<()> {
-    let BackupArguments { source, base, output, accept_data_loss } = arguments;
+    let BackupArguments { source, base, output, encryption, accept_data_loss } = arguments;
     ensure!(
         *accept_data_loss || !source.directory.as_deref().is_some_and(is_replicated_store),
         "--directory names a member of a replicated store, which may lack acknowledged records; \
          start a majority and use --config, or add --accept-data-loss"
     );
     let directory = source.find_directory()?;
+    let identity_file =
+        encryption.prepare_identity_file(source.config.as_ref().unwrap_or(&directory.directory))?;
+    let backup_output = BackupOutput { path: output.clone(), identity_file };
     let record_count = match base {
-        Some(base) => create_incremental_backup(directory, base, output)?,
-        None => create_backup(directory, output)?,
+        Some(base) => create_incremental_backup(directory, base, backup_output)?,
+        None => create_backup(directory, backup_output)?,
     };
     print_line(format!("Wrote {record_count} records to {}.", output.display()))
 }
 
-fn run_export(source: &Source) -> Result<()> {
+fn run_export(source: &Source, includes_unverified_results: bool) -> Result<()> {
     match source.config.as_deref().map(CoordinatorConfig::load).transpose()? {
         Some(CoordinatorConfig { store: store @ StoreConfig::Postgres { .. }, .. }) => {
             export::export_postgres(build_postgres_config(&store)?)
         }
-        _ => export::export_directory(source.find_directory()?),
+        _ => export::export_directory(source.find_directory()?, includes_unverified_results),
     }
 }
 
@@ -189,21 +218,26 @@ async fn wait_for_current_directory(config_path: &Path) -> Result<BackupSource> 
 }
 
 fn run_restore(arguments: RestoreArguments) -> Result<()> {
+    let includes_unverified_results = arguments.include_unverified_results;
+    let input = BackupInput { includes_unverified_results, ..arguments.input.into() };
     let record_count = match arguments.directory {
         Some(directory) if arguments.accept_data_loss => {
-            restore_partial_backup(&arguments.input, &directory)?
+            let restore = restore_partial_backup(input, &directory)?;
+            for path in restore.withheld_paths {
+                print_warning(format!(
+                    "{} may have erased results, so the calls with its IDs fail; \
+                     --include-unverified-results restores them",
+                    path.display()
+                ));
+            }
+            restore.record_count
         }
-        Some(directory) => restore_backup(&arguments.input, &directory)?,
+        Some(directory) => restore_backup(input, &directory)?,
         None => {
             let url_file = arguments.postgres_url_file.context("--postgres-url-file is missing")?;
             let mut config = PostgresConfig::read_url_file(&url_file)?;
             config.ca_certificate = arguments.postgres_ca_certificate;
-            let [backup_file] = &arguments.input[..] else {
-                bail!(
-                    "--input: expected one full backup for PostgreSQL; restore the files to a directory, and back that up"
-                );
-            };
-            import_into_postgres(backup_file, config)?
+            import_into_postgres(input, config)?
         }
     };
     print_line(format!("Restored {record_count} records."))?;
@@ -215,6 +249,6 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn import_into_postgres(backup_file: &Path, config: PostgresConfig) -> Result<u64> {
-    Ok(import_backup(backup_file, config).await?)
+async fn import_into_postgres(input: BackupInput, config: PostgresConfig) -> Result<u64> {
+    Ok(import_backup(input, config).await?)
 }

@@ -1,0 +1,53 @@
+//! The choice of the key that encrypts a backup.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use nestsig_config::KeyProtection;
+
+use crate::commands::print_warning;
+
+const DEFAULT_IDENTITY_FILE_NAME: &str = "backup.key";
+
+#[derive(clap::Args)]
+pub(super) struct EncryptionOptions {
+    /// Encrypt to the age identity in this file, which is created if absent [default: backup.key beside
+    /// --config or --directory].
+    #[arg(long, value_name = "FILE")]
+    identity_file: Option<PathBuf>,
+    /// Write the signatures in plaintext, for a program that encrypts the file itself.
+    #[arg(long, conflicts_with = "identity_file")]
+    unencrypted: bool,
+}
+
+impl EncryptionOptions {
+    /// Returns the identity file, which is beside `source_path` by default.
+    pub(super) fn prepare_identity_file(&self, source_path: &Path) -> Result<Option<PathBuf>> {
+        let path = match &self.identity_file {
+            _ if self.unencrypted => return Ok(None),
+            Some(path) => path.clone(),
+            // The path of a directory may end in `..`.
+            None if source_path.is_dir() && source_path.file_name().is_none() => {
+                source_path.canonicalize()?.with_file_name(DEFAULT_IDENTITY_FILE_NAME)
+            }
+            None => source_path.with_file_name(DEFAULT_IDENTITY_FILE_NAME),
+        };
+        if !path.exists() {
+            match KeyProtection::create_identity_file(&path) {
+                Ok(_) => print_warning(format!(
+                    "created {}, without which no backup can be restored; copy it to another \
+                     machine, apart from the backups",
+                    path.display()
+                )),
+                // A concurrent backup has created it.
+                Err(_) if path.exists() => {}
+                Err(error) => {
+                    return Err(error).context(
+                        "cannot create the backup's key; pass a writable --identity-file",
+                    );
+                }
+            }
+        }
+        Ok(Some(path))
+    }
+}
