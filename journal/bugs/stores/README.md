@@ -13,6 +13,7 @@ RocksDB, PostgreSQL, Raft and backups.
 ## Index
 
 - [A backup called a healthy store corrupt](backup-calls-healthy-store-corrupt.md)
+- [Backups failed on ordinary file systems, passphrases and secrets](backup-files-and-passphrases.md)
 - [A follower with a blocked disk stopped retention](blocked-follower-stops-retention.md)
 - [A corrupt block stopped nearly all signing](corrupt-block-fails-unrelated-sessions.md)
 - [A corrupt block keeps erased signatures on disk](corrupt-block-keeps-erased-signature.md)
@@ -53,6 +54,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [SIGTERM was ignored during start-up](sigterm-ignored-during-start.md)
 - [One coordinator's slow link blocked another's inserts](slow-postgres-link-blocks-other-coordinator.md)
 - [Slow syncs prevented every election](slow-syncs-prevent-election.md)
+- [Each new table file was written twice](snapshots-rewrite-new-table-files.md)
 - [A text file passed for a write-ahead log](text-log-refuses-intact-store.md)
 - [A torn manifest tail blocked every start](torn-manifest-tail-blocks-start.md)
 - [An undecided horizon failed all lookups of UUIDv7 IDs](undecided-horizon-blocks-lookups.md)

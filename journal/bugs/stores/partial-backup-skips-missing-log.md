@@ -10,6 +10,6 @@ It is what [two fixes](partial-backup-skips-damaged-log.md) leave of a regressio
 
 **Cause** Without the commit number, nothing can be compared with the watermark. A flushed store has no logged commit either.
 
-**Fix** An unreadable commit number now [withholds the results](store-salvage.md).
+**Fix** An unreadable commit number now [withholds the results](../../store-salvage.md).
 
 **Tests** The scenario, which now also requires the ID in the restored store.

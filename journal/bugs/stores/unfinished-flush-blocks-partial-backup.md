@@ -9,6 +9,6 @@
 **Cause** A missing table file beside an unlisted one is [taken for a truncated manifest](partial-backup-skips-damaged-log.md), whose backup could bring back erased signatures.
 The output of an interrupted flush or compaction is unlisted too.
 
-**Fix** The comparison of file lists is gone: [a backup that cannot be verified](store-salvage.md) is written, and its restore withholds the results.
+**Fix** The comparison of file lists is gone: [a backup that cannot be verified](../../store-salvage.md) is written, and its restore withholds the results.
 
 **Tests** The scenario.
