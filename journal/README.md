@@ -53,6 +53,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 
 | Entry | Subject |
 |---|---|
+| [store-witness-simulation](store-witness-simulation.md) | Seeds, removed safeguards and the bugs that they found |
 | [store-witnesses](store-witnesses.md) | A quorum of witnesses that holds the head of the store's hash chain |
 | [store-witness-process](store-witness-process.md) | The store witness's process, file and set-up |
 | [store-chain-rocksdb](store-chain-rocksdb.md) | Links and atomic snapshots in the embedded and the replicated store |

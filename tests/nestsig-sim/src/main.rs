@@ -29,7 +29,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let Arguments { seed, count, threads, trace, store_phases } = Arguments::parse();
     let options =
-        Options { is_traced: trace, planted_bug: None, has_only_store_phases: store_phases };
+        Options { is_traced: trace, has_only_store_phases: store_phases, ..Options::default() };
     let (summary, failures) = run_seeds(seed..seed.saturating_add(count), threads.get(), options);
     for (name, count) in &summary.counts {
         println!("{count:>10} {name}");

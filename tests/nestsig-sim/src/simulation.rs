@@ -12,6 +12,7 @@ use crate::capacity::Capacity;
 use crate::checkers::Checkers;
 use crate::cluster::{Cluster, ClusterSpec};
 use crate::driver::Input;
+use crate::members::{MemberAdapter, StartMembers};
 use crate::network::Network;
 use crate::peer_statuses::StatusExchange;
 use crate::planted_bugs::PlantedBug;
@@ -29,6 +30,8 @@ pub struct Options {
     pub planted_bug: Option<PlantedBug>,
     /// A seeded run skips to the faults of the store's witnesses and copies.
     pub has_only_store_phases: bool,
+    /// If present, a seeded run has three coordinators on these members, and gives them faults.
+    pub start_members: Option<StartMembers>,
 }
 
 /// Upper bounds of the random delays in a cluster without faults.
@@ -69,6 +72,8 @@ pub struct Simulation {
     pub(crate) capacities: BTreeMap<String, Capacity>,
     pub(crate) network: Network,
     pub(crate) store: StoreModel,
+    /// If present, they replace `store`.
+    pub(crate) members: Option<MemberAdapter>,
     pub(crate) store_witnesses: StoreWitnesses,
     pub(crate) calls: Vec<CallEntry>,
     pub(crate) status_exchange: StatusExchange,
@@ -86,7 +91,11 @@ pub struct Simulation {
 impl Simulation {
     /// Starts every process of `spec`, and runs until all are ready.
     pub fn start(spec: ClusterSpec, timing: Timing, seed: u64, options: Options) -> Self {
+        let member_count = spec.count_replicas(crate::COORDINATOR);
         let mut simulation = Self {
+            members: options
+                .start_members
+                .map(|start| MemberAdapter::new(start(member_count, seed))),
             options,
             timing,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -111,6 +120,9 @@ impl Simulation {
         simulation.reconfigure_cluster(|_| {});
         simulation.check_keepalives();
         simulation.exchange_peer_statuses();
+        if simulation.members.is_some() {
+            simulation.forward_member_readiness();
+        }
         simulation.wait_until_ready();
         simulation
     }

@@ -194,6 +194,9 @@ impl Simulation {
         serial_number: u64,
         operation: Request,
     ) {
+        if self.members.is_some() {
+            return self.start_member_request(id, serial_number, operation);
+        }
         let replica = self.processes[id].replica;
         if matches!(operation, Request::Get(_)) && !self.store.copies.is_empty() {
             // A failover can fall between this read and the next operation.

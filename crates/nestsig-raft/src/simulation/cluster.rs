@@ -52,12 +52,23 @@ impl Cluster {
         network: Network,
         planted_bug: Option<PlantedBug>,
     ) -> Self {
+        let mut image = DiskImage::default();
+        image.records.insert(SETTINGS_KEY.into(), Settings::default().to_value());
+        image.chain.append_commit(STREAM_INDEX, &[0; 32]);
+        Self::from_image(image, member_count, network, planted_bug)
+    }
+
+    /// Like [`Self::new`], with the records and links of `image`.
+    pub(super) fn from_image(
+        image: DiskImage,
+        member_count: u64,
+        network: Network,
+        planted_bug: Option<PlantedBug>,
+    ) -> Self {
         let members = create_addresses(0..member_count);
         let mut config = ReplicationConfig::new(RocksConfig::new(""), 0, members, is_tombstone_of);
         config.is_guard_disabled = planted_bug == Some(PlantedBug::NoRejoinGuard);
-        let mut image = DiskImage::default();
-        image.records.insert(SETTINGS_KEY.into(), Settings::default().to_value());
-        let first_link = image.chain.append_commit(STREAM_INDEX, &[0; 32]);
+        let first_link = image.chain.get_heads().get_link(STREAM_INDEX);
         let model = Arc::new(Mutex::new(ChainModel::new(first_link, image.records.clone())));
         let disks: BTreeMap<_, _> =
             (0..member_count).map(|id| (id, MemoryDisk::new(model.clone(), planted_bug))).collect();

@@ -5,6 +5,7 @@
 
 mod chain_model;
 mod cluster;
+mod coordinators;
 mod disk;
 mod disk_scenarios;
 mod faults;
@@ -103,8 +104,8 @@ async fn run_scenario(planted_bug: Option<PlantedBug>) {
     }
 }
 
-fn get_seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("NESTSIG_RAFT_SEEDS") else { return QUICK_SEEDS };
+fn get_seeds(default_seeds: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("NESTSIG_RAFT_SEEDS") else { return default_seeds };
     let (start, end) = text.split_once("..").expect("NESTSIG_RAFT_SEEDS has the form START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }
@@ -124,7 +125,7 @@ fn enable_logs() -> impl Sized {
 #[test]
 fn random_faults_lose_and_change_no_record() {
     let _subscriber = enable_logs();
-    let failed_seeds: Vec<_> = get_seeds()
+    let failed_seeds: Vec<_> = get_seeds(QUICK_SEEDS)
         .filter(|seed| {
             let result = run_simulation(*seed, run_scenario(None));
             result.inspect_err(|message| println!("seed {seed}: {message}")).is_err()

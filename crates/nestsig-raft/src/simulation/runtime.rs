@@ -127,41 +127,76 @@ impl Process {
     }
 }
 
+/// The simulation of the current thread. Its clock advances only during [`Self::run_task`].
+pub(super) struct Executor {
+    runtime: tokio::runtime::Runtime,
+    ready_tasks: Arc<ReadyTasks>,
+}
+
+impl Executor {
+    pub(super) fn start(seed: u64) -> Self {
+        install_panic_hook();
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().start_paused(true).build().unwrap();
+        let ready_tasks = Arc::<ReadyTasks>::default();
+        SCHEDULER.set(Some(Scheduler {
+            tasks: BTreeMap::new(),
+            last_task_id: 0,
+            ready_tasks: ready_tasks.clone(),
+            current_process: Process::default(),
+            stopped_processes: BTreeSet::new(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            start_time: runtime.block_on(async { Instant::now() }),
+            trace: DefaultHasher::new(),
+            blocking_duration: Duration::ZERO,
+            first_panic: None,
+        }));
+        Self { runtime, ready_tasks }
+    }
+
+    /// Runs all processes until `task`, in process 0, ends. An error is the message of the first panic.
+    pub(super) fn run_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, String> {
+        let mut completion = Process::default().spawn_task(task);
+        let executor = std::future::poll_fn(|context| {
+            self.ready_tasks.executor.register(context.waker());
+            while catch_unwind(AssertUnwindSafe(poll_random_task)).unwrap_or(false) {}
+            match with_scheduler(|scheduler| scheduler.first_panic.take()) {
+                Some(message) => Poll::Ready(Err(message)),
+                None => completion.poll_unpin(context).map_err(|error| error.to_string()),
+            }
+        });
+        self.runtime.block_on(tokio::task::coop::unconstrained(executor))
+    }
+
+    /// Runs `function`, which may read the clock or drop timers, between two tasks.
+    pub(super) fn run_in_context<T>(&self, function: impl FnOnce() -> T) -> T {
+        let _context = self.runtime.enter();
+        function()
+    }
+
+    pub(super) fn get_start_time(&self) -> Instant {
+        with_scheduler(|scheduler| scheduler.start_time)
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        let _context = self.runtime.enter();
+        drop(with_scheduler(|scheduler| std::mem::take(&mut scheduler.tasks)));
+        SCHEDULER.take();
+    }
+}
+
 /// Runs `main` as process 0. Returns a hash of the schedule, or the message of the first panic.
 pub(super) fn run_simulation(
     seed: u64,
     main: impl Future<Output = ()> + Send + 'static,
 ) -> Result<u64, String> {
-    install_panic_hook();
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    let runtime = builder.enable_time().start_paused(true).build().unwrap();
-    let _context = runtime.enter();
-    let ready_tasks = Arc::<ReadyTasks>::default();
-    SCHEDULER.set(Some(Scheduler {
-        tasks: BTreeMap::new(),
-        last_task_id: 0,
-        ready_tasks: ready_tasks.clone(),
-        current_process: Process::default(),
-        stopped_processes: BTreeSet::new(),
-        random: ChaCha8Rng::seed_from_u64(seed),
-        start_time: Instant::now(),
-        trace: DefaultHasher::new(),
-        blocking_duration: Duration::ZERO,
-        first_panic: None,
-    }));
-    let mut completion = Process::default().spawn_task(main);
-    let executor = std::future::poll_fn(|context| {
-        ready_tasks.executor.register(context.waker());
-        while catch_unwind(AssertUnwindSafe(poll_random_task)).unwrap_or(false) {}
-        match with_scheduler(|scheduler| scheduler.first_panic.take()) {
-            Some(message) => Poll::Ready(Err(message)),
-            None => completion.poll_unpin(context).map_err(|error| error.to_string()),
-        }
-    });
-    let result = runtime.block_on(tokio::task::coop::unconstrained(executor));
-    drop(with_scheduler(|scheduler| std::mem::take(&mut scheduler.tasks)));
-    let scheduler = SCHEDULER.take().unwrap();
-    result.map(|()| scheduler.trace.finish())
+    let executor = Executor::start(seed);
+    executor.run_task(main).map(|()| with_scheduler(|scheduler| scheduler.trace.finish()))
 }
 
 /// Returns whether a task could run.

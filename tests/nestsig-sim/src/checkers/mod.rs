@@ -65,8 +65,8 @@ impl Simulation {
     pub(crate) fn check_answer(&mut self, index: CallIndex, result: &Result<Answer, CallError>) {
         self.check_deadline(index);
         self.check_client_history(index, result);
-        // The other checkers compare with the records of one store, from which nothing is deleted.
-        if self.count_store_copies() > 0 {
+        // The other checkers compare with the records of one modelled store, from which nothing is deleted.
+        if self.count_store_copies() > 0 || self.members.is_some() {
             return result.iter().for_each(|answer| self.check_signatures(index, answer));
         }
         self.check_reservation_loss(index, result);

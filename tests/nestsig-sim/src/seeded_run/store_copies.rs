@@ -107,10 +107,12 @@ impl Simulation {
     fn try_store_copy(&mut self, copy_index: usize) -> bool {
         self.switch_all_coordinators(copy_index);
         self.run_for(CHECK_DURATION);
+        self.list_store_states().iter().all(|state| *state == StoreState::Trusted)
+    }
+
+    pub(super) fn list_store_states(&self) -> Vec<StoreState> {
         let drivers = self.processes.iter().filter_map(|process| process.driver.as_ref());
-        drivers
-            .filter_map(|driver| driver.get_store_status())
-            .all(|status| status.state == StoreState::Trusted)
+        drivers.filter_map(|driver| Some(driver.get_store_status()?.state)).collect()
     }
 
     /// Runs `store recover` on one of the first `copy_count` copies.
@@ -127,7 +129,7 @@ impl Simulation {
     }
 
     /// Repeats a signing call for each ID from the call `first_index` on, or looks the ID up.
-    fn look_up_ids(&mut self, first_index: CallIndex) {
+    pub(super) fn look_up_ids(&mut self, first_index: CallIndex) {
         let mut calls = BTreeMap::new();
         for entry in &self.calls[first_index..] {
             let call = match entry.call.clone() {

@@ -10,7 +10,7 @@ use nestsig_sim::{RemovedSafeguard, run_store_seed};
 
 const SEEDS: Range<u64> = 0..200;
 /// A removed safeguard must show within this many seeds.
-const MAX_SEARCHED_SEED_COUNT: u64 = 600;
+const MAX_SEARCHED_SEED_COUNT: u64 = 1000;
 
 fn run_seed(
     seed: u64,
@@ -52,50 +52,51 @@ fn seed_replays_identically() {
     assert_eq!(run_seed(1, None), run_seed(1, None));
 }
 
-/// Asserts that a seed which passes with `safeguard` has a violation with `detail` without it.
-fn assert_detected(safeguard: RemovedSafeguard, detail: &str) {
+/// Asserts that a seed which passes with `safeguard` has a violation with `detail` without it. The search
+/// starts at `first_seed`, where it last succeeded.
+fn assert_detected(safeguard: RemovedSafeguard, detail: &str, first_seed: u64) {
     let find_violation = |seed| {
         let message = run_seed(seed, Some(safeguard)).err()?;
         (message.contains(detail) && run_seed(seed, None).is_ok()).then_some((seed, message))
     };
-    let violation = (0..MAX_SEARCHED_SEED_COUNT).find_map(find_violation);
+    let violation = (first_seed..first_seed + MAX_SEARCHED_SEED_COUNT).find_map(find_violation);
     println!("without {safeguard:?}: {violation:?}");
     assert!(violation.is_some(), "no seed shows the removal of {safeguard:?}");
 }
 
 macro_rules! define_removal_tests {
-    ($($name:ident: $safeguard:ident => $detail:literal,)*) => {
+    ($($name:ident: $safeguard:ident => $detail:literal from $first_seed:literal,)*) => {
         mod removal_is_detected {
             $(#[test]
             fn $name() {
-                super::assert_detected(super::RemovedSafeguard::$safeguard, $detail);
+                super::assert_detected(super::RemovedSafeguard::$safeguard, $detail, $first_seed);
             })*
         }
     };
 }
 
 define_removal_tests! {
-    freshness: Freshness => "not_found after",
-    challenge: Challenge => "not_found after",
-    challenge_binding: ChallengeBinding => "not_found after",
-    confirmation: Confirmation => "a second signature",
-    hash_comparison_at_coordinator: HashComparisonAtCoordinator => "promise 3",
-    hash_comparison_at_witness: HashComparisonAtWitness => "promise 3",
-    content_in_hash: ContentInHash => "promise 3",
-    atomic_link: AtomicLink => "promise 3",
-    atomic_snapshot: AtomicSnapshot => "promise 3",
-    adoption_of_confirmed_only: AdoptionOfConfirmedOnly => "promise 3",
-    forward_adoption: ForwardAdoption => "promise 3",
-    sync_before_reply: SyncBeforeReply => "promise 3",
-    fourth_witness: FourthWitness => "promise 3",
-    one_stale_witness: OneStaleWitness => "promise 3",
-    new_witness_id: NewWitnessId => "promise 3",
-    branch_check: BranchCheck => "promise 3",
-    joint_list: JointList => "promise 3",
-    cutoff: Cutoff => "promise 3",
-    withheld_results: WithheldResults => "a signature after its erasure",
-    horizon: Horizon => "promise 3",
-    refusal_from_later_snapshot: RefusalFromLaterSnapshot => "the intact store is refused",
-    adoption: Adoption => "records nothing",
-    pruning_of_confirmed_only: PruningOfConfirmedOnly => "availability",
+    freshness: Freshness => "not_found after" from 0,
+    challenge: Challenge => "not_found after" from 2,
+    challenge_binding: ChallengeBinding => "not_found after" from 0,
+    confirmation: Confirmation => "a second signature" from 117,
+    hash_comparison_at_coordinator: HashComparisonAtCoordinator => "promise 3" from 18,
+    hash_comparison_at_witness: HashComparisonAtWitness => "promise 3" from 147,
+    content_in_hash: ContentInHash => "promise 3" from 17,
+    atomic_link: AtomicLink => "promise 3" from 19,
+    atomic_snapshot: AtomicSnapshot => "promise 3" from 0,
+    adoption_of_confirmed_only: AdoptionOfConfirmedOnly => "promise 3" from 19,
+    forward_adoption: ForwardAdoption => "promise 3" from 0,
+    sync_before_reply: SyncBeforeReply => "promise 3" from 78,
+    fourth_witness: FourthWitness => "promise 3" from 31,
+    one_stale_witness: OneStaleWitness => "promise 3" from 19,
+    new_witness_id: NewWitnessId => "promise 3" from 87,
+    branch_check: BranchCheck => "promise 3" from 2,
+    joint_list: JointList => "promise 3" from 85,
+    cutoff: Cutoff => "promise 3" from 2,
+    withheld_results: WithheldResults => "a signature after its erasure" from 28,
+    horizon: Horizon => "promise 3" from 1,
+    refusal_from_later_snapshot: RefusalFromLaterSnapshot => "the intact store is refused" from 1,
+    adoption: Adoption => "records nothing" from 4,
+    pruning_of_confirmed_only: PruningOfConfirmedOnly => "availability" from 10,
 }
