@@ -1,0 +1,46 @@
+# Review of the tests ported to store witnesses
+
+When [store witnesses](store-witnesses.md) replaced bookmarks, many fault tests were ported, changed or deleted. A model that wrote none of those changes
+reviewed them at `70888992`. It ran nothing, so every finding comes from reading, and describes that commit.
+
+## Method
+
+The review read the difference from `21bc6881` in the scenarios, the cluster tests and the simulator's tests: 209 files, of which 186 were modified, 11 renamed and 12 deleted.
+Many changed only an import, a comment or a mark. For each test it asked whether the fault is still injected, whether the assertion can still fail, and whether a limit,
+the timing, the workload or a seed was loosened. For each deletion it looked for another test of the behavior. It also searched the unchanged scenarios for a dependence on
+plaintext backups, on `store recover`, and on a retention clock that starts by itself.
+
+## Findings
+
+There were 14. A name that ends in `.rs` is a file of the simulator's tests; the others are scenarios.
+
+| Kind | Test | Weakening | Proposed repair |
+|---|---|---|---|
+| Fault missing | `lagging_witness_blocks_full_member` | No call has a UUIDv7, so retention never starts. | Start its clock, and require a horizon. |
+| | `corrected_clock_accepts_older_store` | The same | The same, with a short period |
+| | `clock_behind_horizon_accepts_older_store` | It takes the counter of the waiting period for a horizon. | A short period, and a metric above 10^9 |
+| | `repeat_on_full_primary_has_no_bookmark` | The first call is answered, so no repeat meets an unwitnessed record. | Drop the reply to the commit. |
+| | `resumed_coordinator_serves_old_store` | It pauses the signers, which no longer hold evidence. | Also pause the witnesses. |
+| Assertion cannot fail | `blocked_witness_file_stops_answers` | SIGTERM goes to a process whose disk works. | Send it to the witness too. |
+| | `slow_audit_log_grows_spool` | Only the deleted spool could duplicate lines. | Require a line for each signed session. |
+| | `refused_restore_accepts_promotion` | The witnesses refuse the standby whatever the restore changes. | Compare the tables before and after it. |
+| Loosened | `spare_capacity.rs`, hedges | One late call in 400 is allowed, instead of none. | None while it is [an open bug](bugs/blame/hedges-use-up-spare-capacity.md) with an expected failure |
+| | `overload.rs`, `measure_goodput` | It interpolates over a gap of any length between answers. | Limit the gap to 1 s. |
+| | `claims.rs`, stalled decision | The peer gets another call, unchecked, and 20 s. | Check that answer, and wait only for the claim's timeout. |
+| | `checkers.rs`, group verification | A script without a control run replaces the search of random seeds. | Add the control run, and keep the search as a long test. |
+| | `last_coordinator_never_finds_reservation_lost` | It needs `store coordinators --remove`, and removes the running coordinator too. | Remove only stopped ones. Keep the former test as an expected failure, or show why no fix exists. |
+| Deleted | `old_coordinator_deletes_late_release` | Its control run was the only directed test found of retention keeping `released/ID`. | A unit test of `select_expired_keys` |
+
+The unchanged `slow_postgres_link_blocks_other_coordinator` does not start the retention clock either.
+
+## Accepted changes
+
+- Of the other 11 deleted files, four have a successor with store witnesses. Six ran releases before `21bc6881` beside current nodes, which is no longer supported, and one tested the audit spool.
+- `unrecorded_freeze_is_lifted` now repeats a `freeze` that failed without witnesses. [No design keeps](witness-freezes.md#what-remains) a freeze that never left the restored machine.
+- `blocked_audit_log_hangs_calls` waits up to 1 s longer, the documented time after which a write counts as blocked.
+- The witnesses alone would make `damaged_synced_log_passes_as_torn_tail` pass, and closed IDs `interrupted_postgres_restore_is_accepted`. The stores' own tests check those two safeguards in isolation.
+
+## Common cause
+
+Most of the first eight findings have a precondition that the test never checked. When the evidence moved to the witnesses, or the retention clock began to wait for a client,
+the test kept passing without its fault. A `require` for the faulty state would have failed instead.
