@@ -51,9 +51,9 @@ def test_earlier_audit_key_refuses_recovered_store():
         shutil.rmtree(get_store_directory(coordinator))
         if not IS_CONTROL:
             key_path.write_text(first_key)
-        create_replacement_store(config_path)
+        id_prefix = create_replacement_store(config_path)
         restart_with_log(cluster, coordinator)
-        cluster.wait_until_signing("t")
+        cluster.wait_until_signing("t", id_prefix=id_prefix)
 
         proxy.set_mode("forward")
         metric = r'nestsig_child_connected\{.*child="a"'
@@ -65,6 +65,6 @@ def test_earlier_audit_key_refuses_recovered_store():
         restart_with_log(cluster, coordinator)
         wait_for_store_check(coordinator)
         check_promise(
-            can_sign(cluster, 5),
+            can_sign(cluster, 5, id_prefix),
             f"the recovered store is refused: {read_log_tail(coordinator, 3)}",
         )

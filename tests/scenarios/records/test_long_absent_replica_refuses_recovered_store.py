@@ -39,9 +39,9 @@ def test_long_absent_replica_refuses_recovered_store():
             time.sleep(0.15)
         stop_process(coordinator)
         shutil.rmtree(get_store_directory(coordinator))
-        create_replacement_store(config_path)
+        id_prefix = create_replacement_store(config_path)
         restart_with_log(cluster, coordinator)
-        cluster.wait_until_signing("t")
+        cluster.wait_until_signing("t", id_prefix=id_prefix)
 
         proxy.set_mode("forward")
         start_processes(cluster, [witness])
@@ -53,6 +53,6 @@ def test_long_absent_replica_refuses_recovered_store():
         )
         is_refused = wait_until(lambda: read_metric(coordinator, "nestsig_store_refused"), 3)
         check_promise(
-            not is_refused and can_sign(cluster, 5),
+            not is_refused and can_sign(cluster, 5, id_prefix),
             "the recovered store is refused after the replica's return",
         )

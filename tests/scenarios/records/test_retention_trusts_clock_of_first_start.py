@@ -34,12 +34,12 @@ def test_retention_trusts_clock_of_first_start() -> None:
         set_store_options(coordinator, retention_s=RETENTION_S)
         environment = {"LD_PRELOAD": f"{root}/clock.so", "CLOCK_JUMP_FILE": f"{root}/jump"}
         with mock.patch.dict(os.environ, environment):
-            create_replacement_store(get_config_path(coordinator))
+            id_prefix = create_replacement_store(get_config_path(coordinator))
         restart_with(cluster, coordinator, subprocess.DEVNULL, environment=environment)
-        cluster.wait_until_signing("t")
+        cluster.wait_until_signing("t", id_prefix=id_prefix)
         # A waiting period that began at the start would end meanwhile.
         wait_until(lambda: read_metric(coordinator, "nestsig_store_horizon_seconds") > 1e9, 20)
         restart_with(cluster, coordinator, subprocess.DEVNULL)
-        cluster.wait_until_signing("t")
+        cluster.wait_until_signing("t", id_prefix=id_prefix)
         answer = describe_answer(cluster.sign(create_uuid7(), "t", b"m"))
     check_promise(answer == "signed", f"with the clock corrected, a new ID answers {answer}")

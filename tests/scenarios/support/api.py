@@ -38,14 +38,14 @@ def sign_as(cluster, tls, session_id, tree="t", **fields):
     )
 
 
-def is_signed(cluster, tree="t", session_id=None, **fields):
+def is_signed(cluster, tree="t", session_id=None, id_prefix="", **fields):
     return "signature" in cluster.sign(
-        session_id or secrets.token_hex(16), tree, secrets.token_bytes(32), **fields
+        session_id or id_prefix + secrets.token_hex(16), tree, secrets.token_bytes(32), **fields
     )
 
 
-def can_sign(cluster, timeout_s):
-    return wait_until(lambda: is_signed(cluster, timeout_ms=500), timeout_s)
+def can_sign(cluster, timeout_s, id_prefix=""):
+    return wait_until(lambda: is_signed(cluster, id_prefix=id_prefix, timeout_ms=500), timeout_s)
 
 
 def sign_until_recorded(cluster, session_id):

@@ -108,9 +108,9 @@ class Cluster:
         body = {"tree": tree, "message": message.hex(), **fields}
         return self.send_request("PUT", f"/v1/sessions/{session_id}", body, coordinator)
 
-    def wait_until_signing(self, tree, timeout_s=10):
+    def wait_until_signing(self, tree, timeout_s=10, id_prefix=""):
         require(
-            wait_until(lambda: is_signed(self, tree), timeout_s),
+            wait_until(lambda: is_signed(self, tree, id_prefix=id_prefix), timeout_s),
             f"tree {tree} did not sign within {timeout_s} s",
         )
 

@@ -105,10 +105,15 @@ def configure_store(coordinator, ports, settings="", **url_fields):
 
 
 def create_replacement_store(config):
-    """Create an empty store, which replaces the previous one at the witnesses."""
-    for arguments in (["init"], ["recover", "--accept-data-loss"]):
+    """Create an empty store, which replaces the previous one at the witnesses.
+
+    Returns the prefix of the session IDs that it accepts.
+    """
+    id_prefix = "recovered-"
+    for arguments in (["init"], ["recover", "--accept-data-loss", "--id-prefix", id_prefix]):
         status, output = run_command("store", *arguments, "--config", config)
         require(status == 0, f"store {arguments[0]} failed: {output}")
+    return id_prefix
 
 
 def start_on_new_store(cluster, port_lists, settings="", **url_fields):
