@@ -8,7 +8,7 @@ the cutoff, retention, six witnesses or any of its code. The simulations below, 
 | Run | Real code | Faults | Seeds run | In CI |
 |---|---|---|---|---|
 | `store_history` | Coordinators without a tree, and 4 or 6 witnesses | 32 kinds, 40 per seed | 20,000 pass | 200 |
-| The last two phases of every seed | Also signers, groups, reservations and the sweep | Crashed witnesses, rollbacks, forks, lossy failovers, a recovery | 2,200; three showed the first open bug below | 48 |
+| The last two phases of every seed | Also signers, groups, reservations and the sweep | Crashed witnesses, rollbacks, forks, lossy failovers, a recovery | 2,200 alone, of which three showed the first open bug below; 248 with all phases pass | 48 |
 | Raft's `simulation::coordinators` | Also three Raft members | Power loss, pauses, partitions, full and old disks, a restore of all members | 600 pass | 16 |
 
 One run with everything was rejected: a seed without a tree takes about 50 ms, and the bugs below needed up to 5,000 seeds. The price is two small drivers of `StoreWitness`.
