@@ -108,7 +108,7 @@ impl<'a> CallChecker<'a> {
 
     /// Runs the checks that need the whole history.
     pub fn finish_checks(mut self) -> Report {
-        let reservation_answers = self.reservations.find_unexplained_answers();
+        let reservation_answers = self.reservations.find_unexplained_answers(&self.sessions);
         for description in self.sessions.find_unexplained_answers().chain(reservation_answers) {
             self.report.add_violation(Check::Durability, description.into());
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 
-use super::sessions::{Fingerprint, compute_fingerprint};
+use super::sessions::{Fingerprint, Sessions, compute_fingerprint};
 
 use crate::history::{Call, CallKind};
 
@@ -60,11 +60,18 @@ impl Reservations {
     }
 
     /// Returns the violations that a call still in progress could have explained.
-    pub(super) fn find_unexplained_answers(&self) -> impl Iterator<Item = &'static str> {
+    pub(super) fn find_unexplained_answers(
+        &self,
+        sessions: &Sessions,
+    ) -> impl Iterator<Item = &'static str> {
         let is_unexplained = |Reservation { usages, .. }: &&Reservation| {
-            let may_have_claimed =
-                |usage: &Usage| usage.has_started && !usage.has_failed_check && !usage.has_conflict;
-            usages.iter().any(|usage| usage.has_conflict) && !usages.iter().any(may_have_claimed)
+            // An ID that an erasure has occupied is a conflict with any nonce.
+            let has_conflict =
+                |usage: &Usage| usage.has_conflict && !sessions.may_be_erased_unused(usage.session);
+            let may_have_claimed = |usage: &Usage| {
+                usage.has_started && !usage.has_failed_check && !has_conflict(usage)
+            };
+            usages.iter().any(has_conflict) && !usages.iter().any(may_have_claimed)
         };
         self.0
             .values()

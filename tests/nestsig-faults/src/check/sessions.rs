@@ -105,6 +105,11 @@ impl Sessions {
         self.records.values().filter(|record| record.first_request.is_some()).count()
     }
 
+    /// Returns whether an erasure may have occupied the ID with the fingerprint `session`.
+    pub(super) fn may_be_erased_unused(&self, session: Fingerprint) -> bool {
+        self.records.get(&session).is_some_and(Record::may_be_erased_unused)
+    }
+
     /// Returns the violations that a call still in progress could have explained.
     pub(super) fn find_unexplained_answers(&self) -> impl Iterator<Item = &'static str> {
         self.records.values().filter_map(|record| {

@@ -344,6 +344,10 @@ fn conflict_needs_another_session_that_claimed_the_nonce() {
     let run = build_run("a", Pause, 9000, 11_900);
     run.assert_violations(&[&signed, &conflict], &[]);
     run.assert_violations(&[&conflict], &[Durability]);
+    let erasure = Call { kind: CallKind::Erase, session_id: "second".into(), ..Call::default() };
+    let erasure = erasure.with_error("not_found").with_start(11_950);
+    run.assert_violations(&[&erasure, &conflict], &[]);
+    run.assert_violations(&[&erasure.with_id("third"), &conflict], &[Durability]);
     run.assert_violations(&[&signed, &conflict, &signed.clone().with_id("second")], &[Durability]);
     run.assert_violations(
         &[&signed, &signed.clone().with_id("third").with_start(12_000)],
