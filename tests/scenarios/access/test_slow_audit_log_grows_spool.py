@@ -1,10 +1,12 @@
 """Fault: under steady load, an audit log whose syncs take 700 ms accepts every line, and the
 coordinator stays ready. Then it crashes.
 
-Expected: a crash duplicates at most the last seconds' lines.
+Expected: each signed session has its line, and a crash duplicates at most the last seconds' lines.
 With `--control`, syncs take 300 ms.
 """
 
+import contextlib
+import json
 import time
 from pathlib import Path
 
@@ -20,6 +22,15 @@ from support.processes import is_ready
 pytestmark = pytest.mark.under_load
 
 RATE, DURATION_S = 1000, 25
+
+
+def find_logged_sessions(lines):
+    """Return the session IDs with the outcome `ok`. A crash can leave an incomplete line."""
+    entries = []
+    for line in lines:
+        with contextlib.suppress(json.JSONDecodeError):
+            entries.append(json.loads(line))
+    return {entry.get("session_id") for entry in entries if entry["outcome"] == "ok"}
 
 
 def test_slow_audit_log_grows_spool():
@@ -38,10 +49,15 @@ def test_slow_audit_log_grows_spool():
         disk.stop_process()
         disk.set_faults()
         disk.start_process(FAULT_STORE_DIRECTORY=str(directory / "audit"))
-        outcomes = count_outcomes(finish_bench(bench))
+        history = finish_bench(bench)
         cluster.wait_until_signing("t")
         lines = (directory / "audit/audit.jsonl").read_text().splitlines()
         duplicate_count = len(lines) - len(set(lines))
+    outcomes = count_outcomes(history)
+    signed_ids = {entry["session_id"] for entry in history if entry.get("signature")}
+    require(len(signed_ids) > RATE, f"too few sessions were signed: {outcomes}")
+    unlogged_ids = signed_ids - find_logged_sessions(lines)
+    check_promise(not unlogged_ids, f"{len(unlogged_ids)} sessions have no line, of {outcomes}")
     check_promise(
         duplicate_count < 3 * RATE,
         f"{duplicate_count} of {len(lines)} lines are duplicates; sessions: {outcomes}",

@@ -1,5 +1,6 @@
 """Expected: while a store witness cannot write its state file, the coordinators report that, and
-return recorded answers even if the children are down. SIGTERM still ends a coordinator.
+return recorded answers even if the children are down. SIGTERM still ends a coordinator, and that
+witness.
 
 The syncs of that file block, as on a network volume that hangs. With `--control`, they fail.
 """
@@ -36,5 +37,9 @@ def test_blocked_witness_file_stops_answers() -> None:
             cluster.kill_process(signer)
         is_returned = wait_until(lambda: "signature" in cluster.sign("payment", "t", b"m"), 10)
         check_promise(is_reported and is_returned, f"{is_reported=}, {is_returned=}")
-        os.kill(coordinator["pid"], signal.SIGTERM)
-        check_promise(wait_until(lambda: not is_running(coordinator), 15), "SIGTERM had no effect")
+        for process in (coordinator, witness):
+            os.kill(process["pid"], signal.SIGTERM)
+            check_promise(
+                wait_until(lambda process=process: not is_running(process), 15),
+                f"SIGTERM had no effect on {process['name']}",
+            )

@@ -1,6 +1,6 @@
 """Expected: an older copy of the store is refused, whatever the coordinator's clock was.
 
-A store has a retention period of 60 s. A coordinator whose system time stays
+A store has a retention period of 3 s. A coordinator whose system time stays
 120 s behind signs a session on it. With `--control`, the time is correct.
 """
 
@@ -10,31 +10,22 @@ import time
 from pathlib import Path
 
 from records.test_corrected_clock_accepts_older_store import SOURCE
-from support.api import start_retention_clock
+from support.api import wait_for_horizon
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_store_directory
-from support.processes import (
-    read_metric,
-    restart_with,
-    restart_with_log,
-    stop_process,
-)
+from support.processes import restart_with, restart_with_log, stop_process
 
 
 def test_clock_behind_horizon_accepts_older_store():
-    with create_two_signer_cluster("--retention-s", 60) as cluster:
+    with create_two_signer_cluster("--retention-s", 3) as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         store, library = get_store_directory(coordinator), Path(cluster.directory.name) / "clock.so"
         command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"]
         subprocess.run(command, input=SOURCE, text=True, check=True)
         cluster.wait_until_signing("t")
-        start_retention_clock(cluster)
-        require(
-            wait_until(lambda: read_metric(coordinator, "nestsig_store_horizon_seconds"), 15),
-            "the store has no horizon",
-        )
+        wait_for_horizon(cluster, coordinator)
         stop_process(coordinator)
         shutil.copytree(store, store.with_name("older"))
 

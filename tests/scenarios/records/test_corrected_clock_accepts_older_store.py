@@ -1,5 +1,5 @@
 """Fault: a coordinator starts with its system time 120 s behind, and the time is corrected right
-afterwards. It signs a session, and an older copy then replaces its store (`retention_s` is 60).
+afterwards. It signs a session, and an older copy then replaces its store (`retention_s` is 3).
 
 Expected: that copy is refused, whatever the clock was. With `--control`, the time is always
 correct.
@@ -10,6 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from support.api import wait_for_horizon
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -31,7 +32,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return status;
 }
 """
-CLOCK_OFFSET_S, RETENTION_S = 120, 60
+CLOCK_OFFSET_S, RETENTION_S = 120, 3
 
 
 def test_corrected_clock_accepts_older_store():
@@ -48,6 +49,7 @@ def test_corrected_clock_accepts_older_store():
         )
         store = get_store_directory(coordinator)
         cluster.wait_until_signing("t")
+        wait_for_horizon(cluster, coordinator)
         time.sleep(1.5)
         stop_process(coordinator)
         shutil.copytree(store, copy)

@@ -18,6 +18,19 @@ from support.postgres import execute_sql, start_cluster, start_on_new_store, sta
 from support.processes import is_ready
 from support.tcp_proxy import TcpProxy
 
+# A coordinator writes its status to its own row, which this query omits.
+SELECT_RECORDS = r"""
+    SELECT key, value FROM nestsig_records
+    WHERE key < '\000sql/c' OR key >= '\000sql/d' ORDER BY key
+"""
+
+
+def read_tables(port):
+    queries = (SELECT_RECORDS, "TABLE nestsig_schema")
+    tables = [execute_sql(port, query).splitlines() for query in queries]
+    require(all(tables), f"a table is empty or unreadable: {tables}")
+    return tables
+
 
 def test_refused_restore_accepts_promotion():
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
@@ -47,11 +60,12 @@ def test_refused_restore_accepts_promotion():
         require(not is_ready(coordinators[1]), "the promoted standby is not refused")
         if not IS_CONTROL:
             url_file = Path(coordinators[1]["data_dir"]) / "postgres.url"
+            tables = read_tables(standby_port)
             status, output = run_command(
                 "store", "restore", "--input", backup, "--postgres-url-file", url_file
             )
             require(status != 0, "the restore was not refused")
-            print(output)
+            check_promise(read_tables(standby_port) == tables, f"the tables changed: {output}")
         wait_until(lambda: is_ready(coordinators[1]), 4)
         session_ids = [f"payment-{index}" for index in range(10)]
         pairs = zip(

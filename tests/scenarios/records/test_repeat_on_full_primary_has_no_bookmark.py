@@ -1,6 +1,6 @@
-"""A record is in the last commit that the primary accepts. The client repeats its call, and a
-failover follows. An SQL trigger returns `disk_full`, because a real disk does not become full at a
-chosen write.
+"""A record is in the last commit that the primary accepts, and that commit's reply is dropped. The
+client repeats its call, and a failover follows. An SQL trigger returns `disk_full`, because a real
+disk does not become full at a chosen write.
 
 Expected: earlier records are still returned. The repeat is withheld, or the promoted lagging
 standby is refused. With `--control`, the primary accepts all inserts.
@@ -46,12 +46,25 @@ ADVANCE_TRANSACTION_ID = """
 """
 
 
+def sign_without_commit_reply(cluster, client_link, message):
+    """Record the session `payment`, and close the connection before the coordinator learns that."""
+    client_link.is_reply_dropped = lambda chunk: b"spayment" in chunk
+    answer = cluster.sign("payment", "t", message)
+    client_link.is_reply_dropped = lambda chunk: False
+    require("signature" not in answer, "the first call returned the signature")
+    query = "SELECT count(*) FROM nestsig_records WHERE key LIKE '%payment%'"
+    require(
+        wait_until(lambda: execute_sql(client_link.server_port, query) == "1", 10),
+        f"the session is not recorded: {answer}",
+    )
+
+
 def check_repeat(restarts_coordinator: bool) -> None:
     with start_cluster() as (cluster, root, stack):
         primary_port, primary = start_server(cluster, stack, root / "primary")
-        replication = TcpProxy(primary_port)
+        client_link, replication = TcpProxy(primary_port), TcpProxy(primary_port)
         standby_port, _ = start_server(cluster, stack, root / "standby", replication.port)
-        [coordinator] = start_on_new_store(cluster, [[primary_port, standby_port]])
+        [coordinator] = start_on_new_store(cluster, [[client_link.port, standby_port]])
         cluster.wait_until_signing("t")
         require("signature" in cluster.sign("earlier", "t", b"commitment"), "no signature")
         if not IS_CONTROL:
@@ -59,7 +72,7 @@ def check_repeat(restarts_coordinator: bool) -> None:
             require(output.endswith("CREATE TRIGGER"), f"CREATE TRIGGER failed: {output=}")
         wait_for_replay(primary_port, standby_port)
         replication.is_forwarding.clear()
-        answers = [cluster.sign("payment", "t", b"pay alice")]
+        sign_without_commit_reply(cluster, client_link, b"pay alice")
         if restarts_coordinator:
             cluster.kill_process(coordinator)
             restart_with_log(cluster, coordinator)
@@ -68,7 +81,7 @@ def check_repeat(restarts_coordinator: bool) -> None:
             wait_until(lambda: "signature" in cluster.sign("earlier", "t", b"commitment"), 10),
             "the earlier record is not returned",
         )
-        answers.append(cluster.sign("payment", "t", b"pay alice"))
+        repeat = cluster.sign("payment", "t", b"pay alice")
         cluster.kill_process(coordinator)
         stop_postgres(primary)
         replication.close_connections()
@@ -77,7 +90,7 @@ def check_repeat(restarts_coordinator: bool) -> None:
         can_sign(cluster, 8)
         second = cluster.sign("payment", "t", b"pay bob")
     check_promise(
-        not (any("signature" in answer for answer in answers) and "signature" in second),
+        not ("signature" in repeat and "signature" in second),
         "the lagging standby signed the confirmed ID for another message",
     )
 
@@ -103,7 +116,8 @@ def check_loss_is_refused(cluster, port):
 def test_idle_peer_on_full_primary_returns_every_record() -> None:
     with start_cluster("--coordinators", 2) as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")
-        start_on_new_store(cluster, [[port], [port]])
+        client_link = TcpProxy(port)
+        start_on_new_store(cluster, [[client_link.port], [port]])
         cluster.wait_until_signing("t")
         require(
             wait_until(lambda: "signature" in cluster.sign("earlier", "t", b"commitment"), 10),
@@ -113,17 +127,12 @@ def test_idle_peer_on_full_primary_returns_every_record() -> None:
             output = execute_sql(port, CREATE_TRIGGER.format(port=port))
             require(output.endswith("CREATE TRIGGER"), f"CREATE TRIGGER failed: {output=}")
 
-        def is_recorded():
-            cluster.sign("payment", "t", b"pay alice")
-            query = "SELECT count(*) FROM nestsig_records WHERE key LIKE '%payment%'"
-            return execute_sql(port, query) == "1"
-
         def is_returned(session_id):
             return "signature" in cluster.send_request(
                 "GET", f"/v1/sessions/{session_id}", coordinator=1
             )
 
-        require(wait_until(is_recorded, 10), "the session is not recorded")
+        sign_without_commit_reply(cluster, client_link, b"pay alice")
         for session_id in ("earlier", "payment"):
             check_promise(
                 wait_until(lambda id=session_id: is_returned(id), 10), f"{session_id} is withheld"
@@ -146,19 +155,14 @@ def test_dumped_store_on_full_primary_returns_every_record() -> None:
         cluster.kill_process(coordinator)
         run_client_program("pg_dump", old_port, "-Fc", "-f", root / "dump", "postgres")
         run_client_program("pg_restore", port, "-d", "postgres", root / "dump")
-        write_url_file(coordinator, [port])
+        client_link = TcpProxy(port)
+        write_url_file(coordinator, [client_link.port])
         restart_with_log(cluster, coordinator)
         cluster.wait_until_signing("t", 20)
         if not IS_CONTROL:
             output = execute_sql(port, CREATE_TRIGGER.format(port=port))
             require(output.endswith("CREATE TRIGGER"), f"CREATE TRIGGER failed: {output=}")
-
-        def is_recorded():
-            is_returned("payment")
-            query = "SELECT count(*) FROM nestsig_records WHERE key LIKE '%payment%'"
-            return execute_sql(port, query) == "1"
-
-        require(wait_until(is_recorded, 10), "the session is not recorded")
+        sign_without_commit_reply(cluster, client_link, b"m")
         cluster.kill_process(coordinator)
         restart_with_log(cluster, coordinator)
         for session_id in ("earlier", "payment"):

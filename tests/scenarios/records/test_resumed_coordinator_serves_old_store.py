@@ -1,7 +1,8 @@
 """Expected: a coordinator serves nothing from the store in an older memory snapshot.
 
 After the snapshot, one session is signed and another is erased. The coordinator then resumes from
-the snapshot while the signers are paused. With `--control`, it is restarted instead.
+the snapshot while the signers are paused, alone or with the store witnesses. With `--control`, it
+is restarted instead.
 """
 
 import os
@@ -11,15 +12,20 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+
 from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.concurrency import wait_until
 from support.processes import restart_with, stop_process
+from support.store_witnesses import find_store_witnesses, signal_processes
+
+pytestmark = pytest.mark.parametrize("pauses_witnesses", [False, True])
 
 
-def check_resumption(preload_name):
+def check_resumption(preload_name, pauses_witnesses):
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         pid_path = Path(cluster.directory.name) / "snapshot.pid"
@@ -41,8 +47,9 @@ def check_resumption(preload_name):
         require(cluster.send_request("DELETE", "/v1/sessions/revoked").get("erased"), "no erasure")
 
         cluster.kill_process(coordinator)
-        for signer in cluster.find_processes("signer"):
-            os.kill(signer["pid"], signal.SIGSTOP)
+        signal_processes(cluster.find_processes("signer"), signal.SIGSTOP)
+        if pauses_witnesses:
+            signal_processes(find_store_witnesses(cluster), signal.SIGSTOP)
         coordinator["pid"] = int.from_bytes(pid_path.read_bytes(), sys.byteorder)
         if IS_CONTROL:
             # The suspended copy holds the store's lock.
@@ -65,9 +72,9 @@ def check_resumption(preload_name):
     )
 
 
-def test_resumed_coordinator_serves_old_store() -> None:
-    check_resumption("memory_snapshot")
+def test_resumed_coordinator_serves_old_store(pauses_witnesses: bool) -> None:
+    check_resumption("memory_snapshot", pauses_witnesses)
 
 
-def test_coordinator_restored_with_its_clocks_serves_old_store() -> None:
-    check_resumption("machine_snapshot")
+def test_coordinator_restored_with_its_clocks_serves_old_store(pauses_witnesses: bool) -> None:
+    check_resumption("machine_snapshot", pauses_witnesses)

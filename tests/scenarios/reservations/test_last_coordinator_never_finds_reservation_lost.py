@@ -11,8 +11,10 @@ reloaded too.
 import contextlib
 import re
 import shutil
+import socket
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 from support.api import describe_answer, send_long_request
@@ -24,8 +26,15 @@ from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address
 from support.postgres import start_on_new_store, start_server
 from support.processes import read_metric, reload_process
+from support.tcp_proxy import parse_port
 
 TOPOLOGY = write_topology(["a", "b"], {}, {"t": ["a", "b"]})
+
+
+def get_member_name(coordinator):
+    """Return the default of `store.member_name`."""
+    address = tomllib.loads(get_config_path(coordinator).read_text())["grpc_listen"]
+    return f"{socket.gethostname()}:{parse_port(address)}"
 
 
 def test_last_coordinator_never_finds_reservation_lost():
@@ -60,9 +69,8 @@ def test_last_coordinator_never_finds_reservation_lost():
             if coordinator["pid"]:
                 reload_process(coordinator)
         command = ("store", "coordinators", "--config", get_config_path(first))
-        for name in run_setup_command(*command).split():
-            # A running coordinator records itself again.
-            run_setup_command(*command, "--remove", name)
+        for coordinator in [unused] if IS_CONTROL else [unused, second]:
+            run_setup_command(*command, "--remove", get_member_name(coordinator))
         cluster.wait_until_signing("t")
 
         def get_state():

@@ -8,6 +8,7 @@ from before the retention horizon. Their links to the full member stall too, and
 import signal
 import time
 
+from support.api import wait_for_horizon
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -31,6 +32,7 @@ def test_lagging_witness_blocks_full_member():
             disks[-1].start_process()
         leader = wait_for_leader(members)
         full = (leader + 1) % 3
+        wait_for_horizon(cluster, members[leader])
         require("signature" in cluster.sign("payment", "t", b"m", leader), "no signature")
         time.sleep(1)
         disks[full].set_faults(write_errno=28, is_full=True)

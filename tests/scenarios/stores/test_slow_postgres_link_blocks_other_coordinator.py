@@ -1,7 +1,7 @@
 """With retention, one coordinator's slow link to PostgreSQL must not stop the sessions of another
 coordinator.
 
-The link of the first coordinator gets a round trip of 800 ms (or the first argument, in ms). All
+The link of the first coordinator gets a round trip of 800 ms. All
 calls go to the second, whose link has no delay, and each must be signed within its 2 s. With
 --control the link is as slow, but `retention_s` is not set.
 """
@@ -10,10 +10,11 @@ import collections
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.api import can_sign, sign_sessions
+from support.api import can_sign, sign_sessions, start_retention_clock
 from support.assertions import IS_CONTROL, check_promise, require
+from support.concurrency import wait_until
 from support.postgres import start_cluster, start_on_new_store, start_server
-from support.processes import is_ready
+from support.processes import is_ready, read_metric
 from support.tcp_proxy import TcpProxy
 
 
@@ -35,6 +36,12 @@ def test_slow_postgres_link_blocks_other_coordinator():
             cluster, [[slow_link.port], [port]], "" if IS_CONTROL else "retention_s = 7776000"
         )
         require(can_sign(cluster, 10), "no signature")
+        start_retention_clock(cluster)
+        metric = "nestsig_store_horizon_seconds"
+        require(
+            IS_CONTROL or wait_until(lambda: read_metric(coordinators[0], metric), 10),
+            "the retention clock has not started",
+        )
         slow_link.one_way_delay_s = round_trip_ms / 2000
         futures = []
         for index in range(300):

@@ -13,6 +13,7 @@ from coincurve import PublicKeyXOnly
 
 from support.assertions import require
 from support.concurrency import wait_until
+from support.processes import read_metric
 
 
 def open_connection(cluster, coordinator=0, tls=None, timeout=65):
@@ -78,6 +79,19 @@ def create_uuid7(time_s=None):
 def start_retention_clock(cluster):
     """Make a call with a UUIDv7, from which the waiting period of retention counts."""
     cluster.send_request("GET", f"/v1/sessions/{create_uuid7()}")
+
+
+def wait_for_horizon(cluster, coordinator):
+    """Start the retention clock, and wait until the horizon of `coordinator` is a Unix time.
+
+    During the first `retention_s` seconds, the metric only counts the waiting period.
+    """
+
+    def has_horizon():
+        start_retention_clock(cluster)
+        return read_metric(coordinator, "nestsig_store_horizon_seconds") > 1e9
+
+    require(wait_until(has_horizon, 20), "the store has no horizon")
 
 
 def verify_signature(public_key, message, answer):
