@@ -148,7 +148,12 @@ impl Simulation {
 
     /// Returns whether `id` has a durable record of type `R`.
     pub fn has_record<R: StoredRecord>(&self, id: &str) -> bool {
-        self.store.read_record::<R>(id, self.now).is_some()
+        self.read_record::<R>(id).is_some()
+    }
+
+    /// Returns the record `id` that the store has now.
+    pub fn read_record<R: StoredRecord>(&self, id: &str) -> Option<R> {
+        self.store.read_record(id, self.now)
     }
 
     /// Adds `latency` to each write and linearizable read, as on a distant store.

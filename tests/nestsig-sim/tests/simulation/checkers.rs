@@ -32,16 +32,30 @@ fn reply_before_sync_violates_promise_3() {
     assert_detected(PlantedBug::ReplyBeforeSync, "promise 3", "the durable records contradict");
 }
 
-/// Few seeds corrupt a partial signature below a group, so this one is scripted.
-#[test]
-#[should_panic(expected = "blames the honest path")]
-fn missing_group_verification_violates_promise_4() {
-    let options =
-        Options { planted_bug: Some(PlantedBug::NoGroupVerification), ..Options::default() };
+/// Few seeds corrupt a partial signature below a group, so this run is scripted.
+fn run_with_corrupt_signatures(planted_bug: Option<PlantedBug>) {
+    let options = Options { planted_bug, ..Options::default() };
     let simulation = &mut Simulation::start(create_spec(), Timing::default(), 1, options);
     simulation.inject_fault("team-1", 0, Fault::Dishonest(Misbehavior::CorruptSignatures));
     let calls = run_sessions(simulation, "custody", 100, 100);
     simulation.wait_for_calls(calls);
+}
+
+#[test]
+#[should_panic(expected = "blames the honest path")]
+fn missing_group_verification_violates_promise_4() {
+    run_with_corrupt_signatures(Some(PlantedBug::NoGroupVerification));
+}
+
+#[test]
+fn corrupt_signatures_violate_no_promise_with_group_verification() {
+    run_with_corrupt_signatures(None);
+}
+
+#[test]
+#[ignore = "the search of the seeds takes minutes"]
+fn random_seeds_detect_missing_group_verification() {
+    assert_detected(PlantedBug::NoGroupVerification, "promise 4", "blames the honest path");
 }
 
 #[test]

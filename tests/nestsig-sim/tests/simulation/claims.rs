@@ -505,8 +505,12 @@ fn check_is_repeated_after_a_stalled_decision() {
         simulation.clear_faults("team-1", 0);
         // Only coordinator 0 knows that it has abandoned its claim. Its peer waits for that claim's timeout.
         if replica == 1 {
-            simulation.submit_to_replica(replica, call.clone());
-            simulation.run_for(LONG_FAULT_DURATION);
+            let claim: ConsumptionRecord = simulation.read_record("n").unwrap();
+            let index = simulation.submit_to_replica(replica, call.clone());
+            let error = simulation.wait_for_result(index).unwrap_err();
+            assert_eq!(error.code, ErrorCode::OutcomeUnknown);
+            let latency = simulation.get_call(index).latency;
+            simulation.run_for(claim.get_attempt_timeout().unwrap() - latency);
         }
         execute_on_replica(simulation, replica, &call).unwrap();
     }

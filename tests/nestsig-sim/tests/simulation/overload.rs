@@ -12,6 +12,8 @@ use crate::support::*;
 const CAPACITY_PER_S: u32 = 300;
 /// The store records the sessions of one batch within this time.
 const MAX_BATCH_SPREAD: Duration = Duration::from_millis(5);
+/// A longer time between two answers is a stall, over which no answers are spread.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 fn start_with_capacity() -> Simulation {
     let mut simulation = start_simulation(create_spec());
@@ -49,6 +51,7 @@ fn measure_goodput(entries: &[CallEntry]) -> u32 {
         let (Some(&previous), Some(&next)) = (times[..count].last(), times.get(count)) else {
             return count as f64;
         };
+        assert!(next - previous <= MAX_BATCH_INTERVAL, "no answer from {previous:?} to {next:?}");
         let batch_size = times.partition_point(|other| *other <= next + MAX_BATCH_SPREAD) - count;
         count as f64 + batch_size as f64 * (time - previous).div_duration_f64(next - previous)
     };
