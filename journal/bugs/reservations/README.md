@@ -41,7 +41,7 @@ Reserved nonces, their quotas and their release.
 - [A lost reservation stayed unknown](lost-reservation-stays-unknown.md)
 - [A moved holder loses its reservations](moved-holder-loses-reservations.md)
 - [A moved witness loses reservations](moved-witness-loses-reservations.md)
-- [A coordinator of 8f30687 deletes the release that follows a claim](old-coordinator-deletes-late-release.md)
+- [A coordinator of 8f30687 deleted the release that follows a claim](old-coordinator-deletes-late-release.md)
 - [An old coordinator misread two new nonce records](old-coordinator-misreads-new-records.md)
 - [An overload lost reserved nonces](overload-consumes-reserved-nonces.md)
 - [A pause of one leaf cost reserved nonces at another's rate limit](pause-releases-claims-above-rate-limit.md)

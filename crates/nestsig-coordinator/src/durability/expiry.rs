@@ -149,4 +149,20 @@ mod tests {
             assert_eq!(select_keys(&untimed, 1).unwrap(), keys);
         }
     }
+
+    #[test]
+    fn consumption_with_a_prefix_stays_while_its_reservation_exists() {
+        let reservation_key = encode_key::<ReservationRecord>("id");
+        let reservation = encode_record(&ReservationRecord::create_unreserved("client".into()));
+        for id in ["id", "released/id", "1/id", "path/id"] {
+            let key = encode_key::<ConsumptionRecord>(id);
+            let select_keys = |reservation: Option<&Bytes>| {
+                select_expired_keys(&key, u64::MAX, &mut |key| {
+                    Some(reservation.filter(|_| *key == reservation_key).cloned())
+                })
+            };
+            assert_eq!(select_keys(Some(&reservation)).unwrap(), [] as [Bytes; 0], "{id}");
+            assert_eq!(select_keys(None).unwrap(), [&key[..]], "{id}");
+        }
+    }
 }
