@@ -33,6 +33,24 @@ There were 14. A name that ends in `.rs` is a file of the simulator's tests; the
 
 The unchanged `slow_postgres_link_blocks_other_coordinator` does not start the retention clock either.
 
+## Outcome
+
+Another model repaired 13 of the findings, and started the retention clock in `slow_postgres_link_blocks_other_coordinator`. The allowance of the hedges stays, beside its expected failure.
+No repair exposed a bug. Each repaired scenario passed with its fault and with `--control`, on a machine under heavy load.
+
+| Test | Repair |
+|---|---|
+| The three with retention | `wait_for_horizon` requires a horizon above 10^9. The two with a wrong clock now have a period of 3 s instead of 60 s, which the waiting period would otherwise add. |
+| `repeat_on_full_primary_has_no_bookmark` | All four drop the commit's reply, and require a record without an answer. Another read or the periodic check can still witness it before the repeat, so a fifth test repeats at once and then kills the coordinator. |
+| `resumed_coordinator_serves_old_store`, `blocked_witness_file_stops_answers`, `slow_audit_log_grows_spool`, `refused_restore_accepts_promotion` | As proposed, in addition to their former checks |
+| `overload.rs` | As proposed |
+| `claims.rs` | The peer's first call must answer `outcome_unknown`. The second follows when the timeout in the stored claim has elapsed. |
+| `checkers.rs` | The control run is back. The search is an ignored test, which found the planted bug after 206 s. |
+| `last_coordinator_never_finds_reservation_lost` | It removes only stopped coordinators. [No design](bugs/reservations/last-coordinator-never-finds-reservation-lost.md) can omit that command. |
+| `select_expired_keys` | A unit test, which fails if the sweep takes `released/ID` for a nonce ID |
+
+Only that unit test and the tests of `checkers.rs` were also run with a safeguard removed.
+
 ## Accepted changes
 
 - Of the other 11 deleted files, four have a successor with store witnesses. Six ran releases before `21bc6881` beside current nodes, which is no longer supported, and one tested the audit spool.

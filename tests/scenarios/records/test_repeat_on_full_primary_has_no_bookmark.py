@@ -59,7 +59,7 @@ def sign_without_commit_reply(cluster, client_link, message):
     )
 
 
-def check_repeat(restarts_coordinator: bool) -> None:
+def check_repeat(restarts_coordinator: bool, is_immediate: bool = False) -> None:
     with start_cluster() as (cluster, root, stack):
         primary_port, primary = start_server(cluster, stack, root / "primary")
         client_link, replication = TcpProxy(primary_port), TcpProxy(primary_port)
@@ -76,12 +76,14 @@ def check_repeat(restarts_coordinator: bool) -> None:
         if restarts_coordinator:
             cluster.kill_process(coordinator)
             restart_with_log(cluster, coordinator)
-        time.sleep(2)
-        require(
-            wait_until(lambda: "signature" in cluster.sign("earlier", "t", b"commitment"), 10),
-            "the earlier record is not returned",
-        )
+        if not is_immediate:
+            time.sleep(2)
+            require(
+                wait_until(lambda: "signature" in cluster.sign("earlier", "t", b"commitment"), 10),
+                "the earlier record is not returned",
+            )
         repeat = cluster.sign("payment", "t", b"pay alice")
+        require("signature" in repeat or not is_immediate, f"the repeat answered {repeat}")
         cluster.kill_process(coordinator)
         stop_postgres(primary)
         replication.close_connections()
@@ -101,6 +103,11 @@ def test_repeat_on_full_primary_has_no_bookmark() -> None:
 
 def test_repeat_on_full_primary_after_restart_has_no_bookmark() -> None:
     check_repeat(restarts_coordinator=True)
+
+
+def test_immediate_repeat_on_full_primary_is_witnessed() -> None:
+    """Any other read, or the check of each second, would show the commit to the witnesses first."""
+    check_repeat(restarts_coordinator=False, is_immediate=True)
 
 
 def check_loss_is_refused(cluster, port):
