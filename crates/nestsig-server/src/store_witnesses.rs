@@ -112,5 +112,6 @@ pub async fn recover_store(
     }
     let get_closure = |status: StoreStatus| status.settings?.closure.clone();
     let closure = get_closure(status);
-    Ok(Recovery { is_lossless: closure == get_closure(previous), closure })
+    let get_id = |closure: &Option<Closure>| closure.as_ref().map(|closure| closure.id);
+    Ok(Recovery { is_lossless: get_id(&closure) == get_id(&get_closure(previous)), closure })
 }

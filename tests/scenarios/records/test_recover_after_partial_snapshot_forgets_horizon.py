@@ -78,9 +78,9 @@ def test_recover_after_partial_snapshot_forgets_horizon():
             if member["pid"]:
                 cluster.kill_process(member)
 
-        # The cutoff closes no UUIDv7, so only the horizon protects the ID.
-        options = ["--accept-data-loss", "--cutoff-ms", 1]
-        status, _ = run_command("store", "recover", "--config", get_config_path(survivor), *options)
+        status, _ = run_command(
+            "store", "recover", "--config", get_config_path(survivor), "--accept-data-loss"
+        )
         for member in others:
             shutil.rmtree(get_store_directory(member))
         for member in members:

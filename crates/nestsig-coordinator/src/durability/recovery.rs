@@ -36,17 +36,20 @@ pub(super) fn begin_recovery(
         list_configured_witnesses(links)?
     };
     let knows_store = |id: &_| links.has_reply(id, |reply| !reply.checkpoint.heads.is_empty());
-    // Otherwise any ID up to the present may have been recorded.
     let has_evidence = !options.replaces_witnesses && witnesses.has_quorum(knows_store);
-    let earlier_cutoff_ms = stored.closure.as_ref().map_or(0, |closure| closure.cutoff_ms);
-    let min_cutoff_ms = earlier_cutoff_ms.max(if has_evidence { 0 } else { unix_time_ms });
+    let heads = history.get_checkpoint().heads.clone();
+    let origin = (is_own_store && has_evidence).then(|| stored.find_origin(heads.clone()));
+    let origin = origin.unwrap_or_default();
+    // The witnesses know no ID from before the chain's first link. A copy without an origin may lack
+    // those, so any ID up to the present may be lost.
+    let min_cutoff_ms = (stored.closure.as_ref().map_or(0, |closure| closure.cutoff_ms))
+        .max(if origin.heads.is_empty() { unix_time_ms } else { 0 });
+    let earlier_closure = stored.closure.map(|closure| amend_closure(closure, &options));
     let closure = Closure {
         id: std::array::from_fn(|index| salt[index]),
         cutoff_ms: options.cutoff_ms.unwrap_or(min_cutoff_ms),
         open_prefix: options.id_prefix,
     };
-    let heads = history.get_checkpoint().heads.clone();
-    let origin = (is_own_store && has_evidence).then(|| stored.find_origin(heads.clone()));
     let branches = links.iterate_replies().map(|reply| reply.checkpoint.branch);
     let settings = Settings {
         branch: branches.fold(stored.branch, u64::max) + 1,
@@ -54,12 +57,8 @@ pub(super) fn begin_recovery(
         owner,
         witnesses,
         base: Heads::default(),
-        closure: stored.closure,
-        phase: Phase::Recovering {
-            origin: origin.unwrap_or_default(),
-            closure,
-            is_cutoff_fixed: options.cutoff_ms.is_some(),
-        },
+        closure: earlier_closure,
+        phase: Phase::Recovering { origin, closure, is_cutoff_fixed: options.cutoff_ms.is_some() },
     };
     Ok(Configuration {
         expected_settings: history.get_settings_value().cloned(),
@@ -68,6 +67,15 @@ pub(super) fn begin_recovery(
         settings: settings.to_value(),
         first_kept: Heads::default(),
     })
+}
+
+/// Applies the options that an earlier recovery lacked. It never closes more IDs, since nothing may be lost.
+fn amend_closure(closure: Closure, options: &RecoveryOptions) -> Closure {
+    Closure {
+        id: closure.id,
+        cutoff_ms: closure.cutoff_ms.min(options.cutoff_ms.unwrap_or(u64::MAX)),
+        open_prefix: closure.open_prefix.or_else(|| options.id_prefix.clone()),
+    }
 }
 
 fn check_listed_witnesses(list: &WitnessList, links: &WitnessLinks) -> Result<WitnessList, String> {

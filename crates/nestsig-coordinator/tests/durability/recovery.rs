@@ -76,6 +76,25 @@ fn recovery_of_a_complete_backup_closes_nothing() {
 }
 
 #[test]
+fn repeated_recovery_adds_a_prefix_and_lowers_the_cutoff_but_closes_no_more() {
+    let cluster = &mut Cluster::start(1);
+    let backup = cluster.store.restore_backup(3);
+    cluster.insert_value(&create_key(900), "from a wrong clock").unwrap();
+    cluster.store = backup;
+    recover_store(cluster, RecoveryOptions::default());
+    for (id_prefix, cutoff_ms) in [("new-", 10), ("other-", 20)] {
+        let (id_prefix, cutoff_ms) = (Some(id_prefix.into()), Some(cutoff_ms));
+        recover_store(cluster, RecoveryOptions { id_prefix, cutoff_ms, replaces_witnesses: false });
+    }
+    for key in [create_key(11), "snew-payment".into()] {
+        assert_eq!(cluster.insert_value(&key, "first"), Ok("first".into()));
+    }
+    for key in [create_key(10), "sother-payment".into()] {
+        assert_eq!(cluster.read_value(&key), Ok(Some(EXPIRED_VALUE.into())));
+    }
+}
+
+#[test]
 fn recovery_needs_the_listed_witnesses_unless_it_replaces_them() {
     let cluster = &mut Cluster::start(1);
     (1..=2).for_each(|index| cluster.replace_witness(index, [10 + index; _]));

@@ -3,6 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, bail, ensure};
 use nestsig_ceremony::{NodeDirectory, file_names};
@@ -31,7 +32,8 @@ pub(crate) struct RecoverArguments {
     #[arg(long, value_name = "PREFIX", value_parser = parse_id_prefix)]
     id_prefix: Option<Arc<str>>,
     /// Close the UUIDv7 IDs up to this Unix time, instead of the latest time that the witnesses have seen in one.
-    #[arg(long, value_name = "MILLISECONDS")]
+    /// It must not be in the past.
+    #[arg(long, value_name = "MILLISECONDS", value_parser = parse_cutoff_ms)]
     cutoff_ms: Option<u64>,
     /// Use store.witnesses although the store lists others. That does not stop another copy of the store.
     #[arg(long)]
@@ -45,6 +47,16 @@ fn parse_id_prefix(text: &str) -> Result<Arc<str>> {
         "expected 1 to 64 characters of A-Z a-z 0-9 . _ : -"
     );
     Ok(text.into())
+}
+
+/// An earlier cutoff than the present could leave a lost ID open. One from the last minute means the present.
+fn parse_cutoff_ms(text: &str) -> Result<u64> {
+    let (cutoff_ms, now_ms) = (text.parse::<u64>()?, UNIX_EPOCH.elapsed()?.as_millis() as u64);
+    ensure!(
+        now_ms.saturating_sub(cutoff_ms) <= 60_000,
+        "expected a Unix time in milliseconds from the present on, which is {now_ms}"
+    );
+    Ok(cutoff_ms.max(now_ms))
 }
 
 #[tokio::main(flavor = "current_thread")]
