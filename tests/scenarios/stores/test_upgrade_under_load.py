@@ -26,7 +26,7 @@ from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
 from support.postgres import start_server, write_url_file
 from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
-from support.tcp_proxy import find_free_port
+from support.store_witnesses import create_store_witness
 
 pytestmark = pytest.mark.under_load
 
@@ -113,28 +113,6 @@ def move_to_postgres(cluster, stack):
     command = [coordinators[0]["command"][0], "store", "init", "--config", path]
     require(cluster.spawn(command).wait() == 0, "store init failed")
     start_processes(cluster, children + coordinators)
-
-
-def create_store_witness(cluster, name):
-    """Follow the ceremony for a new witness, start it, and return NAME=ADDRESS."""
-    root = cluster.cluster_file.parent
-    directory, certificate = root / name, root / f"{name}.crt"
-    address, metrics_address = (f"127.0.0.1:{find_free_port()}" for _ in range(2))
-    for command in (
-        f"init witness --dir {directory} --name {name} --address {address} "
-        f"--metrics-listen {metrics_address} --coordinator coordinator",
-        f"ca issue --dir {root}/ca --name {name} --request {directory}/tls.csr "
-        f"--output {certificate}",
-        f"certificate install --dir {directory} --ca {root}/ca/ca.crt --certificate {certificate}",
-    ):
-        run_setup_command(*command.split())
-    process = {
-        "command": [BINARY, "witness", "--config", directory / "config.toml"],
-        "data_dir": directory,
-        "metrics_url": f"http://{metrics_address}/metrics",
-    }
-    start_processes(cluster, [process])
-    return f"{name}={address}"
 
 
 def upgrade_one_at_a_time(cluster, load, role):
