@@ -55,7 +55,7 @@ impl<W: Write> Output<W> {
     }
 }
 
-/// Returns the plaintext of the backup at `path`. It tries `identity_file`, and then the one that the backup names.
+/// Returns the plaintext of the backup at `path`. Without `identity_file`, it uses the one that the backup names.
 pub(crate) fn open_plaintext(
     path: &Path,
     identity_file: Option<&Path>,
@@ -66,23 +66,21 @@ pub(crate) fn open_plaintext(
     }
     input.consume(MAGIC.len());
     let original_path = read_path(&mut input)?;
-    let mut identities =
-        Vec::from_iter(identity_file.map(read_identity).transpose().map_err(io::Error::other)?);
-    // The path is not authenticated, and the read of a pipe could block.
-    let original_identity = match original_path.is_file() {
-        true => read_identity(&original_path).map_err(|error| error.to_string()),
-        false => Err("that file is missing".into()),
+    let expectation = format!(
+        "expected --identity-file with the key that was in {original_path:?} during the backup"
+    );
+    let identity = match identity_file {
+        Some(identity_file) => read_identity(identity_file).map_err(io::Error::other)?,
+        // The path is not authenticated, and the read of a pipe could block.
+        None if original_path.is_file() => read_identity(&original_path)
+            .map_err(|error| io::Error::other(format!("{expectation}: {error}")))?,
+        None => return Err(io::Error::other(format!("{expectation}: that file is missing"))),
     };
-    let cause = original_identity.as_ref().err().cloned();
-    identities.extend(original_identity);
     let result = Decryptor::new_buffered(input)
-        .and_then(|decryptor| decryptor.decrypt(identities.iter().map(|identity| identity as _)));
+        .and_then(|decryptor| decryptor.decrypt([&identity as _].into_iter()));
     match result {
         Ok(plaintext) => Ok(Box::new(plaintext)),
-        Err(age::DecryptError::NoMatchingKeys) => Err(io::Error::other(format!(
-            "expected --identity-file with the key that was in {original_path:?} during the backup{}",
-            cause.map(|cause| format!(": {cause}")).unwrap_or_default()
-        ))),
+        Err(age::DecryptError::NoMatchingKeys) => Err(io::Error::other(expectation)),
         Err(error) => Err(io::Error::other(format!("the encryption header is damaged: {error}"))),
     }
 }

@@ -273,7 +273,7 @@ impl NodeHost for CoordinatorHost {
     }
 }
 
-fn build_witness_config(config: &CoordinatorConfig) -> StoreWitnessConfig {
+pub(crate) fn build_witness_config(config: &CoordinatorConfig) -> StoreWitnessConfig {
     let witnesses = config.store.get_witnesses().iter().map(|witness| StoreWitnessAddress {
         name: witness.name.as_str().into(),
         address: witness.address.to_string().into(),

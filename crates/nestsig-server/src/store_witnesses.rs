@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use nestsig_chain::{Checkpoint, Closure, Phase};
 use nestsig_config::CoordinatorConfig;
 use nestsig_coordinator::{Coordinator, RecoveryOptions, StoreEffect, StoreState, StoreStatus};
@@ -11,6 +11,7 @@ use nestsig_runtime::{Handle, IoThread};
 use nestsig_store::RecordStore;
 use tokio::time::sleep;
 
+use crate::coordinator::build_witness_config;
 use crate::coordinator::{build_node_options, create_childless_machine};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -94,6 +95,15 @@ pub async fn recover_store(
 ) -> Result<Recovery> {
     let client = WitnessClient::connect(config, Some(store)).await?;
     let previous = client.wait_for_status(RECOVERY_TIMEOUT, |status| status.is_loaded).await?;
+    if let Some(settings) = &previous.settings {
+        let (expected, actual) = (&settings.owner, build_witness_config(config).format_owner());
+        // A backup of an earlier release has no owner.
+        ensure!(
+            expected.is_empty() || *expected == actual || options.replaces_witnesses,
+            "the witnesses know this store as `{expected}`, but node.name and store.name give \
+             `{actual}`; restore those names, or stop every other copy and add --replace-witnesses"
+        );
+    }
     let branch =
         (client.handle.call_machine(|machine, _| machine.begin_store_recovery(options)).await)
             .context("the connection to the witnesses has stopped")?

@@ -65,6 +65,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A record that a repeat confirmed had no bookmark](record-after-failed-sync-has-no-bookmark.md)
 - [A recovery after a partial snapshot forgot the horizon](recover-after-partial-snapshot-forgets-horizon.md)
 - [A recovery stored a second value for an expired key](recovery-replays-expired-insert.md)
+- [A recovery trusted witnesses that had never seen the lost IDs](recovery-trusts-witnesses-without-earlier-ids.md)
 - [A refused restore accepted a promotion](refused-restore-accepts-promotion.md)
 - [A release let a wrong system time advance the horizon](release-confirms-wrong-clock.md)
 - [Removing the last holders of bookmarks stops a tree of devices](removed-holders-stop-devices.md)

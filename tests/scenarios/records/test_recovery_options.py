@@ -20,18 +20,18 @@ def test_repeated_recovery_ignores_option(option):
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")
         backup_path = create_backup(coordinator)
-        # The client's clock is one year ahead.
-        sign_until_recorded(cluster, create_uuid7(time.time() + 365 * 86400))
+        clock_offset_s = 0 if option == "--id-prefix" else 365 * 86400
+        sign_until_recorded(cluster, create_uuid7(time.time() + clock_offset_s))
         restore_backup(coordinator, backup_path)
         value = "second-" if option == "--id-prefix" else int(time.time() * 1000)
         if not IS_CONTROL:
-            recover_store(coordinator)
+            try_recover_store(coordinator)
         status, output = try_recover_store(coordinator, option, value)
         start_processes(cluster, [coordinator])
         session_id = "second-1" if option == "--id-prefix" else create_uuid7()
         outcome = describe_answer(cluster.sign(session_id, "t", b"m"))
     check_promise(
-        outcome == "signed" or (status != 0 and option in output),
+        outcome == "signed",
         f"{session_id} answers {outcome} after exit status {status}: {output}",
     )
 

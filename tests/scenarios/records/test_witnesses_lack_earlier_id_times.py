@@ -30,8 +30,8 @@ def start_with_new_witnesses(cluster, coordinator):
         sign_until_recorded(cluster, create_uuid7())
 
 
-def check_recovery_closes_id(cluster, coordinator, session_id):
-    output = recover_store(coordinator)
+def check_recovery_closes_id(cluster, coordinator, session_id, *options):
+    output = recover_store(coordinator, *options)
     start_processes(cluster, [coordinator])
     outcome = describe_answer(cluster.sign(session_id, "t", b"m"))
     check_promise(outcome == "expired", f"expected expired, got {outcome} after: {output}")
@@ -67,10 +67,10 @@ def test_recovery_after_rename_reopens_id():
         sign_until_recorded(cluster, session_id)
         stop_process(coordinator)
         set_store_options(coordinator, name='"renamed"')
-        recover_store(coordinator)
+        recover_store(coordinator, "--replace-witnesses")
         start_with_new_witnesses(cluster, coordinator)
         restore_backup(coordinator, backup_path)
-        check_recovery_closes_id(cluster, coordinator, session_id)
+        check_recovery_closes_id(cluster, coordinator, session_id, "--replace-witnesses")
 
 
 def test_recovery_after_replacement_reopens_id():

@@ -28,7 +28,7 @@ pub struct StoreWitnessAddress {
 
 impl StoreWitnessConfig {
     /// Returns the value of [`Settings::owner`](nestsig_chain::Settings::owner).
-    pub(super) fn format_owner(&self) -> Arc<str> {
+    pub fn format_owner(&self) -> Arc<str> {
         format!("{}/{}", self.coordinator_name, self.store_name).into()
     }
 }

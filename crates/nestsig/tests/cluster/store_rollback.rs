@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use nestsig_client::ErrorCode;
+use nestsig_client::{ErrorCode, SignRequest};
 use nestsig_config::{CoordinatorConfig, StoreConfig, files};
 use nestsig_harness::{Cluster, wait_until};
 use nestsig_store::testing::{copy_directory, read_files};
@@ -10,6 +10,14 @@ use nestsig_store_postgres::testing::PostgresServer;
 
 use crate::support::{SMALL_TOPOLOGY, build_request, replace_text, sign_and_verify, start_cluster};
 use crate::workspace::Workspace;
+
+const RECOVER_COMMAND: &str = "recover --config config.toml --accept-data-loss --id-prefix new-";
+
+/// Returns a request whose ID stays open after [`RECOVER_COMMAND`].
+fn build_open_request() -> SignRequest {
+    let request = build_request("main");
+    SignRequest { session_id: format!("new-{}", request.session_id), ..request }
+}
 
 fn get_node_directory(cluster: &Cluster, replica: usize) -> PathBuf {
     cluster.get_process("coordinator", replica).unwrap().data_dir.clone()
@@ -68,9 +76,9 @@ async fn witnesses_expose_an_older_node_directory_until_the_loss_is_accepted() {
     assert!(read_files(&directory.join("store")) == files, "the refusal modified a file");
 
     cluster.kill_process("coordinator", 0).await.unwrap();
-    run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
+    run_store_command(&cluster, RECOVER_COMMAND);
     cluster.restart_process("coordinator", 0).await.unwrap();
-    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
+    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_open_request()).await;
 }
 
 #[tokio::test]
@@ -144,7 +152,7 @@ async fn idle_coordinator_refuses_a_promoted_standby_that_lacks_the_records_of_a
         std::fs::write(config_path, files::encode_toml(&config).unwrap()).unwrap();
     }
     run_store_command(&cluster, "init --config config.toml");
-    run_store_command(&cluster, "recover --config config.toml --accept-data-loss");
+    run_store_command(&cluster, RECOVER_COMMAND);
     cluster.restart_process("coordinator", 1).await.unwrap();
     let count_query =
         "SELECT count(*) FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_flush_lsn()";
@@ -153,7 +161,7 @@ async fn idle_coordinator_refuses_a_promoted_standby_that_lacks_the_records_of_a
         .unwrap();
     standby.crash_process();
     cluster.restart_process("coordinator", 0).await.unwrap();
-    let request = build_request("main");
+    let request = build_open_request();
     sign_and_verify(&connect_to_coordinator(&cluster, 0).await, &request).await;
     assert!(
         run_store_command(&cluster, "export --config config.toml").contains(&request.session_id)

@@ -20,6 +20,9 @@ use nestsig_store_rocksdb::{RocksConfig, RocksStore};
 use super::replication::START_ADVICE;
 use crate::commands::print_line;
 
+/// Beyond this, a cutoff that the operator has not chosen comes from a wrong clock.
+const MAX_CUTOFF_LEAD_S: u64 = 600;
+
 #[derive(clap::Args)]
 pub(crate) struct RecoverArguments {
     /// A coordinator's configuration file.
@@ -35,7 +38,7 @@ pub(crate) struct RecoverArguments {
     /// It must not be in the past.
     #[arg(long, value_name = "MILLISECONDS", value_parser = parse_cutoff_ms)]
     cutoff_ms: Option<u64>,
-    /// Use store.witnesses although the store lists others. That does not stop another copy of the store.
+    /// Use store.witnesses although the store lists others, or has another name. That does not stop another copy of the store.
     #[arg(long)]
     replace_witnesses: bool,
 }
@@ -107,7 +110,16 @@ pub(super) async fn accept_loss(arguments: RecoverArguments) -> Result<()> {
     let options = RecoveryOptions { id_prefix, cutoff_ms, replaces_witnesses: replace_witnesses };
     let result = recover_store(config, store.clone(), options).await;
     store.shutdown().await;
-    let summary = describe_recovery(&result?);
+    let recovery = result?;
+    if let Some(closure) = recovery.closure.as_ref().filter(|_| cutoff_ms.is_none()) {
+        let lead_s = (closure.cutoff_ms / 1000).saturating_sub(UNIX_EPOCH.elapsed()?.as_secs());
+        ensure!(
+            lead_s <= MAX_CUTOFF_LEAD_S,
+            "the cutoff is {lead_s} s ahead of this clock, so every new UUIDv7 ID is closed; \
+             correct the clock that was wrong, and repeat the command with --cutoff-ms"
+        );
+    }
+    let summary = describe_recovery(&recovery);
     let Some(replication_config) = replication_config else {
         return print_line(format!("{summary}\nStart the coordinators."));
     };
