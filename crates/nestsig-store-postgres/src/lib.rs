@@ -20,6 +20,7 @@ mod store;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tls;
+mod upgrade_reader;
 mod url;
 mod verifier;
 mod writes;
@@ -28,3 +29,4 @@ pub use config::PostgresConfig;
 pub use connect_error::ConnectError;
 pub use import::PostgresImport;
 pub use store::PostgresStore;
+pub use upgrade_reader::UpgradeReader;

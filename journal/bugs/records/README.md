@@ -88,4 +88,5 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [An erasure with a slow read erases a later session](slow-read-erases-later-session.md)
 - [After a takeover, the audit logs do not join](takeover-breaks-audit-join.md)
 - [An unknown audit key admits an old store](unknown-audit-key-admits-old-store.md)
+- [An upgrade accepted an older copy of the store](upgrade-accepts-older-copy.md)
 - [A slow upgrade refused an intact store](upgrade-with-retention-refuses-store.md)

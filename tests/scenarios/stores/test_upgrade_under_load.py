@@ -113,6 +113,7 @@ def move_to_postgres(cluster, stack):
     command = [coordinators[0]["command"][0], "store", "init", "--config", path]
     require(cluster.spawn(command).wait() == 0, "store init failed")
     start_processes(cluster, children + coordinators)
+    return port
 
 
 def create_store_witness(cluster, name):

@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use nestsig_ceremony::file_names;
-use nestsig_config::{CoordinatorConfig, files};
+use nestsig_ceremony::{defaults, file_names};
+use nestsig_config::{ConfigFields, CoordinatorConfig, files};
 use nestsig_raft::{initialize_store, is_replicated_store};
 use nestsig_server::store_settings::{build_replication_config, create_admin_client};
 
-use super::cluster::Plan;
+use super::cluster::{ClusterOptions, Plan};
+use crate::commands::store::Bookmark;
 
 /// Returns the configuration of each coordinator, or none if the store is embedded.
 fn load_member_configs(plan: &Plan) -> Result<Vec<CoordinatorConfig>> {
@@ -30,6 +31,23 @@ pub(super) fn check_coordinator_count(directory: &Path, count: usize) -> Result<
         directory.display()
     );
     Ok(files::replace_public_file(&path, count.to_string())?)
+}
+
+/// Before the configurations are replaced: checks an embedded store as `store upgrade` does.
+pub(super) fn check_earlier_store(plan: &Plan, options: &ClusterOptions) -> Result<()> {
+    let node_directory = &plan.get_first_replica(&plan.coordinator_name).directory;
+    let config_path = node_directory.join(file_names::CONFIG);
+    let kind =
+        ConfigFields::read(&config_path).ok().and_then(|fields| fields.get::<String>("store.kind"));
+    if kind.as_deref() == Some("embedded")
+        && let Some(bookmark) = Bookmark::read_file(&config_path)?
+    {
+        bookmark.check_directory(&match &options.store_dir {
+            Some(parent) => parent.join("0"),
+            None => node_directory.join(defaults::STORE_DIRECTORY),
+        })?;
+    }
+    Ok(())
 }
 
 /// Before the coordinators start: turns the first one's store into a replicated one, if needed.

@@ -64,6 +64,7 @@ pub(crate) fn run(Arguments { data_dir, options }: Arguments) -> Result<()> {
             }
         };
         let (plan, _ports) = plan_cluster(&topology, &options, &directory)?;
+        store::check_earlier_store(&plan, &options)?;
         let cluster =
             write_cluster(&topology, &options, &plan, &directory, &std::env::current_exe()?, true)?;
         store::initialize_replicated_store(&plan, is_first_run)?;

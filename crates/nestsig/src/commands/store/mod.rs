@@ -1,5 +1,6 @@
 //! `nestsig store`: creation, backup, restore, export and replication of the record store.
 
+mod bookmark_check;
 mod coordinators;
 mod encryption;
 mod export;
@@ -21,6 +22,7 @@ use nestsig_server::store_settings::{build_postgres_config, create_admin_client}
 use nestsig_server::store_witnesses::collect_checkpoints;
 use nestsig_store_postgres::PostgresConfig;
 
+pub(crate) use self::bookmark_check::Bookmark;
 use self::encryption::EncryptionOptions;
 pub(crate) use self::lifecycle::create_embedded_store;
 use crate::commands::{print_line, print_warning};

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, bail};
 use nestsig_ceremony::ConfigUpgrade;
 use nestsig_config::{StoreConfig, StoreWitnessPeer};
 use nestsig_server::store_settings::build_postgres_config;
-use nestsig_store_postgres::PostgresStore;
+use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 
+use super::Bookmark;
 use crate::commands::print_line;
 
 #[derive(clap::Args)]
@@ -25,17 +26,21 @@ pub(crate) struct Arguments {
 }
 
 /// Writes the configuration last, so that it still suits the earlier release if the store fails.
-#[tokio::main(flavor = "current_thread")]
-pub(super) async fn upgrade_store(arguments: Arguments) -> Result<()> {
+pub(super) fn upgrade_store(arguments: Arguments) -> Result<()> {
     let Arguments { config, witnesses, test_cluster } = arguments;
     let upgrade = ConfigUpgrade::prepare(&config, &witnesses, test_cluster)?;
+    let bookmark = Bookmark::read_file(&config)?;
     match &upgrade.get_config().store {
         // A directory needs no conversion: its first commit starts its hash chain.
-        StoreConfig::Embedded { directory, .. } | StoreConfig::Replicated { directory, .. } => {
+        StoreConfig::Embedded { directory, .. } => {
             check_stopped(directory)?;
+            bookmark.map_or(Ok(()), |bookmark| bookmark.check_directory(directory))?;
         }
+        StoreConfig::Replicated { directory, .. } => check_stopped(directory)?,
         store @ StoreConfig::Postgres { .. } => {
-            PostgresStore::upgrade(&build_postgres_config(store)?).await?;
+            let postgres_config = build_postgres_config(store)?;
+            bookmark.map_or(Ok(()), |bookmark| bookmark.check_postgres(&postgres_config))?;
+            upgrade_tables(&postgres_config)?;
         }
     }
     upgrade.write_file()?;
@@ -44,6 +49,11 @@ pub(super) async fn upgrade_store(arguments: Arguments) -> Result<()> {
          witnesses run.",
         config.display()
     ))
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn upgrade_tables(config: &PostgresConfig) -> Result<()> {
+    Ok(PostgresStore::upgrade(config).await?)
 }
 
 fn check_stopped(directory: &Path) -> Result<()> {
