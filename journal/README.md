@@ -98,6 +98,8 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [library-review](library-review.md) | A model's review of library assumptions, authorization and the public contract |
 | [independent-review](independent-review.md) | Two models' reviews: the fail-closed fixes and the fan-out; the hints, the coordinator and the transport |
 | [review-of-ported-tests](review-of-ported-tests.md) | A model's review of the tests that were ported to store witnesses |
+| [ci-duration](ci-duration.md) | Concurrent builds, and scenarios that share cores |
+| [crate-layout](crate-layout.md) | The crates of each role and back end |
 | [scenario-suite](scenario-suite.md) | One test on real processes for each bug |
 | [test-cluster-start-up](test-cluster-start-up.md) | Starting large test clusters |
 

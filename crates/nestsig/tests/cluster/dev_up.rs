@@ -121,6 +121,8 @@ async fn membership_mismatch_is_refused_by_name_at_connection_time() {
     let config = std::fs::read_to_string(&path).unwrap();
     std::fs::write(&path, config.replace(&keys["alice"], &keys["bob"])).unwrap();
     cluster.kill_process("coordinator", 0).await.unwrap();
+    // With its history, the coordinator would itself refuse the tree's new children.
+    std::fs::remove_file(path.with_file_name("trees.store.bookmark")).unwrap();
     cluster.start_process("coordinator", 0).unwrap();
 
     let is_reported = || async {
