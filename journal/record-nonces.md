@@ -21,4 +21,7 @@ So each end pays about 0.37 µs more per record, mostly for the derivation of th
 
 **Other connections** now close after a pause of 5 s instead of 60 s, since nothing else protects them. An undetectable restore still repeats their nonces, as that entry proves.
 
+That costs a promise: a request on such a connection is no longer answered after a pause of 5 to 60 s, and its client repeats it. `test_shutdown_after_pause_drops_answers` required that
+answer, so it now causes its reload with a step of the system time.
+
 **Tests.** `test_own_links_need_unique_record_nonces`, and `test_resumed_process_repeats_record_nonces[0]`, which was an expected failure.

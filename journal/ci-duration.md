@@ -1,0 +1,15 @@
+# The duration of CI
+
+**Problem.** At 21bc6881, CI took 37 minutes on 32 cores. It ran its builds one after another, compiled RocksDB for each profile, and gave every scenario four cores of its own.
+
+**Measured first.** The 529 scenario cases took about 5,300 s in total but only about 2,300 s of CPU (debug build, busy machine). Most wait for timeouts, so their cores were idle.
+
+| Change | Why |
+|---|---|
+| RocksDB is compiled once, and linked through `ROCKSDB_LIB_DIR` | Each compilation takes about 2,100 s of CPU. |
+| Builds, linters and the constant-time check run concurrently, each in its own target directory | Cargo locks a directory, and one build had replaced the scenarios' binary. |
+| Scenarios that keep a core busy are marked `under_load` and run first, with four cores each. The others share four cores among three. | No limit or timeout of a scenario had to change. |
+| A cluster test reserves three threads | Only five had run at a time. |
+| 21bc6881 is built for the upgrade scenarios | They had been skipped. |
+
+Not done: moving scenarios into the simulator, and replacing sleeps with waits for state.
