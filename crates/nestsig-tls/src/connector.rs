@@ -165,6 +165,11 @@ pub fn create_endpoint() -> Endpoint {
 /// Returns a gRPC channel to `target` with the settings of `endpoint`. It connects on first use,
 /// and again on the first use after a failure. Must be called inside a Tokio runtime.
 pub fn create_channel(credentials: &Credentials, target: Target, endpoint: Endpoint) -> Channel {
+    // Proxies route by `:authority`. An address that no URI can hold keeps the origin of `endpoint`.
+    let endpoint = match format!("https://{}", target.address).parse() {
+        Ok(origin) => endpoint.origin(origin),
+        Err(_) => endpoint,
+    };
     let credentials = credentials.clone();
     endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
         let (credentials, target) = (credentials.clone(), target.clone());

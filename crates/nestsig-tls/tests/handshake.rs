@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use nestsig_tls::testing::TestAuthority;
-use nestsig_tls::{Credentials, Error, Listener, Target, connect, get_dns_name};
+use nestsig_tls::{
+    Credentials, Error, Listener, Target, connect, create_channel, create_endpoint, get_dns_name,
+};
 use rcgen::CertificateParams;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tower::ServiceExt;
 
 /// Starts a server that sends each client the client's name, and returns its address.
 fn start_server(credentials: &Credentials) -> String {
@@ -132,5 +135,19 @@ fn key_that_all_users_can_access_is_refused() {
         let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
         std::fs::set_permissions(&files.key, permissions).unwrap();
         assert_eq!(Credentials::load(&files).is_ok(), is_accepted, "{mode:o}");
+    }
+}
+
+#[tokio::test]
+async fn channel_sends_target_address_as_authority() {
+    let credentials = TestAuthority::generate().issue_credentials("a");
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credentials).unwrap();
+    let address = listener.get_local_address().to_string();
+    for target in [Target::for_host(&address), Target::for_node("a", &address)] {
+        let channel = create_channel(&credentials, target, create_endpoint());
+        tokio::spawn(channel.oneshot(Default::default()));
+        let mut server = h2::server::handshake(listener.accept().await).await.unwrap();
+        let (request, _) = server.accept().await.unwrap().unwrap();
+        assert_eq!(request.uri().to_string(), format!("https://{address}/"));
     }
 }

@@ -19,6 +19,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [Without a coordinator, the CLI ignored its timeout](cli-ignores-timeout-without-coordinator.md)
 - [The CLI did not tell a generated ID without a result](cli-omits-generated-id.md)
 - [A client in a forked child inherited held locks](client-in-forked-child-hangs.md)
+- [The client sends a fixed `:authority`](client-sends-fixed-authority.md)
 - [A delayed erasure erases a later session](delayed-erasure-erases-later-session.md)
 - [The manual's examples conflicted with each other](documented-examples-conflict.md)
 - [One coordinator's refusal failed a new client's calls](first-refusal-fails-calls-while-connecting.md)
