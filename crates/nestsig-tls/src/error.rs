@@ -78,6 +78,9 @@ fn describe_rejection(error: &webpki::Error) -> String {
         UnsupportedSignatureAlgorithmContext(_) | UnsupportedSignatureAlgorithmForPublicKeyContext(_) => {
             "expected the issuer to sign with Ed25519, RSA with SHA-2, or P-256 or P-384 with SHA-256 or SHA-384".into()
         }
+        UnsupportedCriticalExtension => {
+            "unsupported critical extension in the chain, such as certificatePolicies: only basicConstraints, keyUsage, extendedKeyUsage, subjectAltName, nameConstraints and cRLDistributionPoints may be critical".into()
+        }
         _ => format!("invalid certificate: {error}"),
     }
 }

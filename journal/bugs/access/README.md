@@ -42,6 +42,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [Polling exhausts the audit spool on a full disk](full-disk-exhausts-audit-spool.md)
 - [A hung disk blocks a signer's start](hung-disk-blocks-signer-start.md)
 - [The systemd guide left directories inaccessible](init-as-root-hides-state-directory.md)
+- [Two kinds of valid certificate chains are refused](install-rejects-valid-chain.md)
 - [An interrupted `certificate install` leaves a mismatched key](interrupted-install-leaves-mismatched-key.md)
 - [A rejected reload widened access](invalid-clients-list-widens-access.md)
 - [An invalid enrollment blocks the removal of another](invalid-enrollment-blocks-removal-of-another.md)

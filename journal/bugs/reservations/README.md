@@ -23,6 +23,7 @@ Reserved nonces, their quotas and their release.
 - [Clients with equal tags shared one limit](clients-with-equal-tags-share-limit.md)
 - [A clone of a holder counted as its restart](cloned-replica-loses-reservations.md)
 - [A session destroyed a nonce that could not sign yet](closed-group-link-consumes-reservations.md)
+- [Sessions for a dead replica's nonces block those of its sibling](dead-replica-blocks-reservations-of-sibling.md)
 - [A device without an Announcement lost reservations](device-without-announcement-loses-reservations.md)
 - [An expired session stranded its nonce](expired-session-strands-claimed-nonce.md)
 - [A stopped peer's wildcard blocked cancellation checkpoints](expired-wildcard-blocks-checkpoints.md)

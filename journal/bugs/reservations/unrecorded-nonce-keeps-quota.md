@@ -24,3 +24,6 @@ The leak takes two stops of a coordinator and an outage, and costs one nonce for
 **Cost** One write for each release of an expired ID.
 
 **Tests** The scenario. Its case `signed` is expected to fail.
+
+The script `killed_coordinators_leak_reserved_nonces` kills all coordinators twice while every signer stays reachable, and left 8 to 11 nonces on 21bc6881.
+It passed four runs on debug builds, one of them with `--coordinators 3`: the first kill left 8 or 9 unrecorded nonces, and none remained at the end. The change that fixed it was not identified.
