@@ -9,7 +9,8 @@ use bytes::Bytes;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
 use nestsig_chain::{
-    Advance, Chain, Checkpoint, Proposal, Reply, SaveState, StoreWitness, WitnessState,
+    Advance, Chain, Checkpoint, ListVersion, Proposal, Reply, SaveState, StoreWitness, WitnessList,
+    WitnessState,
 };
 use nestsig_wire::machine::{Action, Event, LinkId, StateMachine};
 use nestsig_wire::{Reader, Record, decode_frame, encode_frame};
@@ -26,7 +27,10 @@ impl History {
         for (stream, digest) in &self.1 {
             chain.append_commit(usize::from(stream % 3), &[u8::from(*digest); _]);
         }
-        Proposal { branch: u64::from(self.0 % 3), chain }
+        let version =
+            ListVersion { branch: u64::from(self.0 / 3 % 3), index: u64::from(self.0 / 9) };
+        let witnesses = WitnessList { version, ..WitnessList::default() };
+        Proposal { branch: u64::from(self.0 % 3), chain, witnesses }
     }
 }
 
@@ -72,9 +76,10 @@ fuzz_target!(|steps: Vec<Step>| {
                 witness.handle_event(now, Event::InboundFrame { link, frame: bytes.into() });
             }
             Step::Request { confirmed, proposal, latest_id_time_ms } => {
-                let Proposal { branch, chain } = confirmed.create_proposal();
+                let Proposal { branch, chain, witnesses } = confirmed.create_proposal();
                 let frame = encode_frame([Advance {
                     confirmed: Checkpoint { branch, heads: chain.get_heads() },
+                    confirmed_witnesses: witnesses,
                     proposal: proposal.as_ref().map(History::create_proposal),
                     latest_id_time_ms: latest_id_time_ms.into(),
                     ..Advance::default()

@@ -21,5 +21,5 @@ pub use checkpoint::{Checkpoint, Digest, Heads, Link, MAX_STREAM_COUNT};
 pub use messages::{Advance, Challenge, Proposal, Reply};
 pub use settings::{Closure, ClosureId, Phase, SETTINGS_KEY, Settings};
 pub use witness::{SaveState, StoreWitness};
-pub use witness_list::{WitnessId, WitnessList, compute_quorum_size};
+pub use witness_list::{ListVersion, WitnessId, WitnessList, compute_quorum_size};
 pub use witness_state::{MAX_STORE_COUNT, WitnessState};

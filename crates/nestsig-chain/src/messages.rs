@@ -6,7 +6,7 @@ use bytes::{BufMut, BytesMut};
 use nestsig_wire::{DecodeError, Reader, Record, put_bytes};
 
 use crate::checkpoint::read_sequence;
-use crate::{Chain, Checkpoint, WitnessId};
+use crate::{Chain, Checkpoint, WitnessId, WitnessList};
 
 /// Above the longest node name and store name together, and the longest ID prefix.
 const MAX_TEXT_BYTES: usize = 255;
@@ -23,6 +23,8 @@ pub struct Proposal {
     pub branch: u64,
     /// The links from the confirmed checkpoint to the proposed one.
     pub chain: Chain,
+    /// The store's list at the proposed checkpoint.
+    pub witnesses: WitnessList,
 }
 
 /// Asks a witness for its checkpoint, after it has tried to advance that.
@@ -34,6 +36,8 @@ pub struct Advance {
     pub challenge: Challenge,
     /// A checkpoint that a quorum has held.
     pub confirmed: Checkpoint,
+    /// The store's list at `confirmed`, or a later one.
+    pub confirmed_witnesses: WitnessList,
     /// The latest checkpoint that the coordinator has read.
     pub proposal: Option<Proposal>,
     /// The latest Unix time in a recorded UUIDv7 ID.
@@ -55,6 +59,8 @@ pub struct Reply {
     pub latest_id_time_ms: u64,
     /// The witness's last checkpoint on the branch before that of `checkpoint`.
     pub replaced: Checkpoint,
+    /// The list of `checkpoint`, or a later one that an unfinished recovery has missed.
+    pub witnesses: WitnessList,
 }
 
 pub(crate) fn read_text(reader: &mut Reader, field: &'static str) -> Result<Arc<str>, DecodeError> {
@@ -77,23 +83,30 @@ impl Record for Advance {
         put_bytes(buffer, self.store_name.as_bytes());
         buffer.put_slice(&self.challenge);
         self.confirmed.encode(buffer);
+        self.confirmed_witnesses.encode(buffer);
         buffer.put_u8(self.proposal.is_some().into());
-        if let Some(Proposal { branch, chain }) = &self.proposal {
+        if let Some(Proposal { branch, chain, witnesses }) = &self.proposal {
             buffer.put_u64(*branch);
             chain.encode(buffer);
+            witnesses.encode(buffer);
         }
         buffer.put_u64(self.latest_id_time_ms);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let read_proposal = |reader: &mut Reader| {
-            Ok(Proposal { branch: read_sequence(reader)?, chain: Chain::decode(reader)? })
+            Ok(Proposal {
+                branch: read_sequence(reader)?,
+                chain: Chain::decode(reader)?,
+                witnesses: WitnessList::decode(reader)?,
+            })
         };
         read_tag(reader, "store witness request type", ADVANCE_TAG)?;
         Ok(Self {
             store_name: read_text(reader, "store name")?,
             challenge: reader.read_array()?,
             confirmed: Checkpoint::decode(reader)?,
+            confirmed_witnesses: WitnessList::decode(reader)?,
             proposal: reader
                 .read_bool("proposal flag")?
                 .then(|| read_proposal(reader))
@@ -112,6 +125,7 @@ impl Record for Reply {
         buffer.put_u8(self.has_proposal.into());
         buffer.put_u64(self.latest_id_time_ms);
         self.replaced.encode(buffer);
+        self.witnesses.encode(buffer);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -123,6 +137,7 @@ impl Record for Reply {
             has_proposal: reader.read_bool("proposal flag")?,
             latest_id_time_ms: reader.read_u64()?,
             replaced: Checkpoint::decode(reader)?,
+            witnesses: WitnessList::decode(reader)?,
         })
     }
 }

@@ -7,7 +7,7 @@ use bytes::{BufMut, BytesMut};
 use nestsig_wire::{DecodeError, Reader, Record, put_bytes};
 
 use crate::messages::{read_tag, read_text};
-use crate::{Advance, Chain, Checkpoint, Heads, Proposal, Reply, WitnessId};
+use crate::{Advance, Chain, Checkpoint, Heads, Proposal, Reply, WitnessId, WitnessList};
 
 /// The most stores of one witness. Each save writes all of them.
 pub const MAX_STORE_COUNT: usize = 64;
@@ -29,6 +29,8 @@ struct Entry {
     checkpoint: Checkpoint,
     replaced: Checkpoint,
     latest_id_time_ms: u64,
+    /// Tells a recovery of an older copy which witnesses vote now.
+    witnesses: WitnessList,
     /// Ends at `checkpoint`. It shows a coordinator that a peer's later proposal includes its own, which
     /// saves it a read of the store.
     recent_links: Chain,
@@ -40,22 +42,35 @@ impl Entry {
     /// Returns whether the saved state has changed.
     fn advance(&mut self, request: &Advance) -> bool {
         let previous = (self.checkpoint.clone(), self.latest_id_time_ms);
+        let mut has_list_changed = false;
         let confirmed = &request.confirmed;
         // A lagging, restored or outvoted witness catches up here.
         if confirmed.supersedes(&self.checkpoint) && *confirmed != self.checkpoint {
             self.replace_chain(confirmed.branch, Chain::from(&confirmed.heads));
+            has_list_changed |= self.update_list(&request.confirmed_witnesses);
         }
-        match &request.proposal {
-            Some(Proposal { branch, chain }) if *branch > self.checkpoint.branch => {
+        if let Some(Proposal { branch, chain, witnesses }) = &request.proposal {
+            if *branch > self.checkpoint.branch {
                 self.replace_chain(*branch, Chain::from(&chain.get_heads()));
             }
-            Some(Proposal { branch, chain }) if *branch == self.checkpoint.branch => {
-                self.extend_chain(chain);
+            if *branch == self.checkpoint.branch && self.extend_chain(chain) {
+                has_list_changed |= self.update_list(witnesses);
             }
-            _ => {}
         }
         self.latest_id_time_ms = self.latest_id_time_ms.max(request.latest_id_time_ms);
-        (&self.checkpoint, self.latest_id_time_ms) != (&previous.0, previous.1)
+        has_list_changed || (&self.checkpoint, self.latest_id_time_ms) != (&previous.0, previous.1)
+    }
+
+    /// Takes the `list` of a checkpoint that it has just accepted, and returns whether the saved list has changed.
+    /// The list of an unfinished recovery, which is from an earlier branch, must not hide a later one.
+    fn update_list(&mut self, list: &WitnessList) -> bool {
+        let is_accepted = *list != self.witnesses
+            && (list.version.branch == self.checkpoint.branch
+                || list.version > self.witnesses.version);
+        if is_accepted {
+            self.witnesses = list.clone();
+        }
+        is_accepted
     }
 
     fn replace_chain(&mut self, branch: u64, chain: Chain) {
@@ -67,9 +82,10 @@ impl Entry {
         }
     }
 
-    fn extend_chain(&mut self, chain: &Chain) {
+    /// Returns whether `chain` contains the checkpoint, which then advances to its heads.
+    fn extend_chain(&mut self, chain: &Chain) -> bool {
         if !self.recent_links.extend_with(chain) {
-            return;
+            return false;
         }
         let heads = self.recent_links.get_heads();
         if heads.count_commits() - self.pruning_mark.count_commits() >= RECENT_LINK_COUNT {
@@ -77,9 +93,10 @@ impl Entry {
             self.pruning_mark = heads.clone();
         }
         self.checkpoint.heads = heads;
+        true
     }
 
-    fn has_proposal(&self, Proposal { branch, chain }: &Proposal) -> bool {
+    fn has_proposal(&self, Proposal { branch, chain, .. }: &Proposal) -> bool {
         *branch == self.checkpoint.branch && self.recent_links.contains(&chain.get_heads())
     }
 }
@@ -119,6 +136,7 @@ impl WitnessState {
             has_proposal: request.proposal.as_ref().is_some_and(|other| entry.has_proposal(other)),
             latest_id_time_ms: entry.latest_id_time_ms,
             replaced: entry.replaced.clone(),
+            witnesses: entry.witnesses.clone(),
         };
         if is_new && has_changed {
             if entry_count >= MAX_STORE_COUNT {
@@ -142,6 +160,7 @@ impl Record for WitnessState {
             entry.checkpoint.encode(buffer);
             entry.replaced.encode(buffer);
             buffer.put_u64(entry.latest_id_time_ms);
+            entry.witnesses.encode(buffer);
         }
     }
 
@@ -157,6 +176,7 @@ impl Record for WitnessState {
                 checkpoint,
                 replaced: Checkpoint::decode(reader)?,
                 latest_id_time_ms: reader.read_u64()?,
+                witnesses: WitnessList::decode(reader)?,
             };
             Ok((key, entry))
         })?;
@@ -169,6 +189,7 @@ mod tests {
     use nestsig_wire::encode_frame;
 
     use super::*;
+    use crate::ListVersion;
 
     fn create_chain(digest_bytes: &[u8]) -> Chain {
         let mut chain = Chain::default();
@@ -180,12 +201,20 @@ mod tests {
         Checkpoint { branch, heads: create_chain(digest_bytes).get_heads() }
     }
 
+    fn create_list(branch: u64, index: u64) -> WitnessList {
+        WitnessList { current: [[1; _]].into(), next: None, version: ListVersion { branch, index } }
+    }
+
     fn send_request(state: &mut WitnessState, request: &Advance) -> Reply {
         state.advance(&"coordinator".into(), request).unwrap()
     }
 
     fn propose(state: &mut WitnessState, branch: u64, digest_bytes: &[u8]) -> Reply {
-        let proposal = Some(Proposal { branch, chain: create_chain(digest_bytes) });
+        let proposal = Some(Proposal {
+            branch,
+            chain: create_chain(digest_bytes),
+            witnesses: create_list(branch, digest_bytes.len() as u64),
+        });
         send_request(state, &Advance { proposal, ..Advance::default() })
     }
 
@@ -210,6 +239,22 @@ mod tests {
             let request =
                 Advance { confirmed: create_checkpoint(0, confirmed), ..Advance::default() };
             assert_eq!(send_request(state, &request).checkpoint, create_checkpoint(0, expected));
+        }
+    }
+
+    #[test]
+    fn list_follows_the_checkpoint_and_outlasts_an_unfinished_recovery() {
+        let state = &mut WitnessState::new([1; _]);
+        propose(state, 0, &[1, 2]);
+        assert_eq!(propose(state, 0, &[1, 3, 4]).witnesses, create_list(0, 2));
+        for (branch, confirmed_witnesses, expected) in [
+            (0, create_list(0, 1), create_list(0, 1)),
+            (1, create_list(0, 0), create_list(0, 1)),
+            (2, create_list(2, 0), create_list(2, 0)),
+        ] {
+            let confirmed = create_checkpoint(branch, &[1, 3]);
+            let request = Advance { confirmed, confirmed_witnesses, ..Advance::default() };
+            assert_eq!(send_request(state, &request).witnesses, expected);
         }
     }
 

@@ -312,6 +312,7 @@ impl<Caller> RollbackDetector<Caller> {
             let has_proposal = history.is_loaded() && (self.may_propose || is_recovering);
             let request = Advance {
                 confirmed: history.get_confirmed().clone(),
+                confirmed_witnesses: history.get_confirmed_witnesses().clone(),
                 proposal: has_proposal.then(|| history.create_proposal()),
                 latest_id_time_ms: self.latest_id_time_ms,
                 ..Advance::default()

@@ -22,6 +22,8 @@ pub(super) struct History {
     horizon: Horizon,
     /// The latest checkpoint that a quorum has held. It outlasts a replaced chain.
     confirmed: Checkpoint,
+    /// The list at `confirmed`, or a later one.
+    confirmed_witnesses: WitnessList,
 }
 
 impl History {
@@ -35,6 +37,10 @@ impl History {
 
     pub(super) fn get_confirmed(&self) -> &Checkpoint {
         &self.confirmed
+    }
+
+    pub(super) fn get_confirmed_witnesses(&self) -> &WitnessList {
+        &self.confirmed_witnesses
     }
 
     pub(super) fn get_horizon(&self) -> Horizon {
@@ -155,7 +161,7 @@ impl History {
             && base.supersedes(&self.confirmed)
             && links.iterate_replies().any(|reply| voters.contains(&reply.witness_id))
         {
-            self.confirmed = base;
+            self.set_confirmed(base, voters);
         }
         let held: Vec<_> = links.iterate_held().filter(|(_, held)| self.contains(held)).collect();
         for (_, candidate) in &held {
@@ -167,8 +173,15 @@ impl History {
                 && candidate.heads.dominates(&self.settings_heads)
                 && voters.has_quorum(holds_candidate)
             {
-                self.confirmed = (*candidate).clone();
+                self.set_confirmed((*candidate).clone(), voters);
             }
+        }
+    }
+
+    fn set_confirmed(&mut self, checkpoint: Checkpoint, voters: &WitnessList) {
+        self.confirmed = checkpoint;
+        if self.confirmed_witnesses != *voters {
+            self.confirmed_witnesses = voters.clone();
         }
     }
 
@@ -179,6 +192,7 @@ impl History {
         } else {
             self.chain.clone()
         };
-        Proposal { branch: self.checkpoint.branch, chain }
+        let witnesses = self.get_settings().map(|settings| settings.witnesses.clone());
+        Proposal { branch: self.checkpoint.branch, chain, witnesses: witnesses.unwrap_or_default() }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use nestsig_chain::{Closure, Heads, Phase, Reply, Settings, WitnessList, compute_quorum_size};
+use nestsig_chain::{
+    Closure, Heads, ListVersion, Phase, Reply, Settings, WitnessList, compute_quorum_size,
+};
 use nestsig_store::Configuration;
 
 use super::history::History;
@@ -30,10 +32,18 @@ pub(super) fn begin_recovery(
 ) -> Result<Configuration, String> {
     let stored = history.get_settings().map(|settings| (**settings).clone()).unwrap_or_default();
     let is_own_store = stored.owner == owner;
-    let witnesses = if is_own_store && !options.replaces_witnesses {
-        add_later_witnesses(check_listed_witnesses(&stored.witnesses, links)?, links)?
+    let branches = links.iterate_replies().map(|reply| reply.checkpoint.branch);
+    let branch = branches.fold(stored.branch, u64::max) + 1;
+    let witnesses = if options.replaces_witnesses {
+        WitnessList {
+            version: ListVersion { branch, index: 0 },
+            ..list_configured_witnesses(links)?
+        }
+    } else if is_own_store {
+        check_listed_witnesses(&stored.witnesses, links)?;
+        select_latest_witnesses(Some(&stored.witnesses), links)?
     } else {
-        list_configured_witnesses(links)?
+        select_latest_witnesses(None, links)?
     };
     let knows_store = |id: &_| links.has_reply(id, |reply| !reply.checkpoint.heads.is_empty());
     // Otherwise any ID up to the present may have been recorded.
@@ -47,9 +57,8 @@ pub(super) fn begin_recovery(
     };
     let heads = history.get_checkpoint().heads.clone();
     let origin = (is_own_store && has_evidence).then(|| stored.find_origin(heads.clone()));
-    let branches = links.iterate_replies().map(|reply| reply.checkpoint.branch);
     let settings = Settings {
-        branch: branches.fold(stored.branch, u64::max) + 1,
+        branch,
         salt,
         owner,
         witnesses,
@@ -70,9 +79,9 @@ pub(super) fn begin_recovery(
     })
 }
 
-fn check_listed_witnesses(list: &WitnessList, links: &WitnessLinks) -> Result<WitnessList, String> {
+fn check_listed_witnesses(list: &WitnessList, links: &WitnessLinks) -> Result<(), String> {
     if list.has_quorum(|id| links.has_reply(id, |_| true)) {
-        return Ok(list.clone());
+        return Ok(());
     }
     Err(format!(
         "expected a quorum of the store's witnesses, but {}; if they are lost for good, stop every \
@@ -81,15 +90,35 @@ fn check_listed_witnesses(list: &WitnessList, links: &WitnessLinks) -> Result<Wi
     ))
 }
 
-/// A witness that knows the store without being in its `list` has joined after this copy was made. A quorum of
-/// `list` may then miss what the later list has confirmed, so the configured witnesses must vote too.
-fn add_later_witnesses(list: WitnessList, links: &WitnessLinks) -> Result<WitnessList, String> {
-    let has_joined =
-        |reply: &Reply| !reply.checkpoint.heads.is_empty() && !list.contains(&reply.witness_id);
-    if !links.iterate_replies().any(has_joined) {
-        return Ok(list);
-    }
-    Ok(WitnessList { next: Some(list_configured_witnesses(links)?.current), ..list })
+/// Returns those of `lists` that have voters and the highest version. They differ only after a fork.
+fn find_latest_lists<'a>(lists: impl Iterator<Item = &'a WitnessList>) -> Vec<&'a WitnessList> {
+    let mut lists = Vec::from_iter(lists.filter(|list| !list.current.is_empty()));
+    let max_version = lists.iter().map(|list| list.version).max();
+    lists.retain(|list| Some(list.version) == max_version);
+    lists
+}
+
+/// Returns the latest of `stored` and the witnesses' lists, or the configured witnesses if there is none. A quorum
+/// of each list has voted for its successor, so a list is the last one if a quorum of it returns no later one.
+fn select_latest_witnesses(
+    stored: Option<&WitnessList>,
+    links: &WitnessLinks,
+) -> Result<WitnessList, String> {
+    let lists =
+        find_latest_lists(links.iterate_replies().map(|reply| &reply.witnesses).chain(stored));
+    let Some(&first) = lists.first() else { return list_configured_witnesses(links) };
+    let fences_all_lists = |voters: &&WitnessList| {
+        let is_vote = |id: &_| voters.contains(id) && links.has_reply(id, |_| true);
+        lists.iter().all(|list| list.has_quorum(is_vote))
+    };
+    lists.iter().copied().find(fences_all_lists).cloned().ok_or_else(|| {
+        format!(
+            "the witnesses hold a later list than this copy, and no quorum of that list answers: {}; set \
+             store.witnesses to the latest list, and if that is refused too, stop every other copy of the \
+             store and the unlisted witnesses, and add --replace-witnesses",
+            links.describe_witnesses(Some(first))
+        )
+    })
 }
 
 fn list_configured_witnesses(links: &WitnessLinks) -> Result<WitnessList, String> {
@@ -101,7 +130,7 @@ fn list_configured_witnesses(links: &WitnessLinks) -> Result<WitnessList, String
             "expected {quorum_size} of store.witnesses to answer, but {witnesses}"
         ));
     }
-    Ok(WitnessList { current, next: None })
+    Ok(WitnessList { current, ..WitnessList::default() })
 }
 
 /// Returns the settings with which a recovering store serves again, once a quorum is on its branch. No
@@ -131,7 +160,16 @@ pub(super) fn finish_recovery(
     let id_times = voter_replies.map(|reply| reply.latest_id_time_ms).filter(|_| !is_cutoff_fixed);
     let closure =
         Closure { cutoff_ms: id_times.fold(closure.cutoff_ms, u64::max), ..closure.clone() };
-    has_quorum(&|_| true).then(|| Settings {
+    // Another copy may have changed the list since the recovery began. A repeated command then selects that list.
+    let is_fenced = |reply: &Reply| history.contains(&reply.checkpoint);
+    let lists =
+        links.iterate_replies().filter(|reply| is_fenced(reply)).map(|reply| &reply.witnesses);
+    let are_lists_fenced = find_latest_lists(lists.chain([&settings.witnesses]))
+        .iter()
+        .all(|list| list.has_quorum(|id| links.has_reply(id, is_fenced)));
+    let version = ListVersion { branch: settings.branch, index: 0 };
+    (are_lists_fenced && has_quorum(&|_| true)).then(|| Settings {
+        witnesses: WitnessList { version, ..settings.witnesses.clone() },
         base: history.get_confirmed().heads.clone(),
         closure: if is_lossless { settings.closure.clone() } else { Some(closure) },
         phase: Phase::Active,

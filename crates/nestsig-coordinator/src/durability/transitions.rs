@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use nestsig_chain::{Heads, Phase, Settings, WitnessId, WitnessList};
+use nestsig_chain::{Heads, ListVersion, Phase, Settings, WitnessId, WitnessList};
 use nestsig_store::Configuration;
 
 use super::history::History;
@@ -33,7 +33,7 @@ impl Transitions {
         let (current, configured_count) = links.list_configured_ids();
         let is_unknown = links.iterate_replies().all(|reply| reply.checkpoint.heads.is_empty());
         (is_unknown && configured_count > 0 && current.len() == configured_count).then(|| {
-            let witnesses = WitnessList { current, next: None };
+            let witnesses = WitnessList { current, ..WitnessList::default() };
             let settings = Settings { owner, salt, witnesses, ..Settings::default() };
             Configuration {
                 expected_settings: None,
@@ -56,11 +56,12 @@ impl Transitions {
         if do_all_answer && ids != self.configured_ids {
             (self.configured_ids, self.is_list_pending) = (ids, true);
         }
-        let WitnessList { current, next } = &settings.witnesses;
+        let WitnessList { current, next, version } = &settings.witnesses;
+        let version = ListVersion { index: version.index + 1, ..*version };
         self.is_list_pending &= *current != self.configured_ids;
         let (confirmed, mut first_kept) = (&history.get_confirmed().heads, Heads::default());
         let replace_list = |current: &BTreeSet<_>, next| Settings {
-            witnesses: WitnessList { current: current.clone(), next },
+            witnesses: WitnessList { current: current.clone(), next, version },
             ..settings.clone()
         };
         let next_settings = if matches!(settings.phase, Phase::Recovering { .. }) {

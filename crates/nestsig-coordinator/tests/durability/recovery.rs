@@ -8,6 +8,7 @@ use nestsig_chain::{Advance, Checkpoint};
 use nestsig_coordinator::{EXPIRED_VALUE, RecoveryOptions, StoreOperation, StoreState};
 use nestsig_records::call::{Call, ErrorCode};
 use nestsig_records::records::{SessionOutcome, SessionRecord, encode_record};
+use nestsig_store::testing::MemoryStore;
 use nestsig_store::{Change, Horizon};
 
 use crate::cluster::{Cluster, create_key};
@@ -136,24 +137,58 @@ fn recovery_of_a_backup_with_fewer_witnesses_asks_the_added_ones() {
     assert_ne!(cluster.insert_value(&create_key(5), "second"), Ok("second".into()));
 }
 
-/// See `journal/store-witness-simulation.md`.
-#[test]
-#[should_panic(expected = "a second value")]
-fn recovery_through_retired_witnesses_closes_the_ids_of_their_successors() {
-    let cluster = &mut Cluster::start(1);
-    let backup = cluster.store.restore_backup(1);
+/// Replaces all four witnesses, and records an ID that only their successors see.
+fn record_id_at_successors(cluster: &mut Cluster) {
     cluster.configure_witnesses(&[5, 6, 7, 8]);
     cluster.run_for(Duration::from_millis(20));
     cluster.insert_value(&create_key(5), "first").unwrap();
-    cluster.store = backup;
+}
+
+#[test]
+fn recovery_through_retired_witnesses_is_refused() {
+    let cluster = &mut Cluster::start(1);
+    let backup = cluster.store.restore_backup(1);
+    // Of the three that answer the recovery, one misses the change and one is stale.
+    cluster.silent_indexes = [1].into();
+    record_id_at_successors(cluster);
+    cluster.replace_witness(2, [2; _]);
+    cluster.silent_indexes = [4].into();
+    for store in [MemoryStore::new(1), backup] {
+        cluster.store = store;
+        cluster.configure_witnesses(&[1, 2, 3, 4]);
+        cluster.restart_coordinator();
+        let cause =
+            cluster.coordinator.begin_store_recovery(RecoveryOptions::default()).unwrap_err();
+        assert!(cause.contains("a later list"), "{cause}");
+        assert!(cluster.insert_value(&create_key(5), "second").is_err());
+    }
+    cluster.configure_witnesses(&[5, 6, 7, 8]);
+    recover_store(
+        cluster,
+        RecoveryOptions { replaces_witnesses: true, ..RecoveryOptions::default() },
+    );
+    assert_eq!(cluster.read_value(&create_key(5)), Ok(Some(EXPIRED_VALUE.into())));
+}
+
+#[test]
+fn recovery_does_not_finish_if_the_list_changes_after_its_start() {
+    let cluster = &mut Cluster::start(1);
+    let backup = cluster.store.restore_backup(1);
+    let original = std::mem::replace(&mut cluster.store, backup);
+    cluster.restart_coordinator();
+    cluster.coordinator.begin_store_recovery(RecoveryOptions::default()).unwrap();
+    cluster.silent_indexes = [1, 2, 3, 4].into();
+    cluster.run_for(Duration::from_millis(20));
+    let recovering = std::mem::replace(&mut cluster.store, original);
+    cluster.silent_indexes.clear();
+    cluster.restart_coordinator();
+    record_id_at_successors(cluster);
+    cluster.store = recovering;
     cluster.restart_coordinator();
     cluster.configure_witnesses(&[1, 2, 3, 4]);
-    recover_store(cluster, RecoveryOptions::default());
-    assert_ne!(
-        cluster.insert_value(&create_key(5), "second"),
-        Ok("second".into()),
-        "a second value"
-    );
+    assert!(cluster.insert_value(&create_key(5), "second").is_err());
+    cluster.restart_coordinator();
+    assert!(cluster.coordinator.begin_store_recovery(RecoveryOptions::default()).is_err());
 }
 
 /// See `journal/store-witness-simulation.md`.

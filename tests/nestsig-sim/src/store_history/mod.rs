@@ -49,6 +49,8 @@ struct Run {
     witnesses: Vec<WitnessProcess>,
     /// The indexes of the witnesses that the coordinators' configuration lists.
     configured_indexes: Vec<usize>,
+    /// The earlier values of `configured_indexes`.
+    earlier_configurations: Vec<Vec<usize>>,
     stale_index: Option<usize>,
     is_list_changing: bool,
     /// Whether a recovery may be unfinished.
@@ -111,6 +113,7 @@ impl Run {
             coordinators: Vec::new(),
             witnesses: Vec::new(),
             configured_indexes: (0..witness_count).collect(),
+            earlier_configurations: Vec::new(),
             stale_index: None,
             is_list_changing: false,
             is_recovering: false,

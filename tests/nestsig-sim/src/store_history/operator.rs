@@ -5,6 +5,7 @@ use std::time::Duration;
 use nestsig_chain::{Phase, Settings};
 use nestsig_coordinator::{StoreState, StoreWitnessConfig};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::Run;
 use super::coordinators::{CoordinatorId, Input};
@@ -34,6 +35,7 @@ impl Run {
             self.settle_cluster();
         }
         self.is_list_changing = true;
+        self.earlier_configurations.push(self.configured_indexes.clone());
         for _ in 0..removed_count {
             let index = self.draw_witness_index();
             self.configured_indexes.retain(|other| *other != index);
@@ -47,16 +49,23 @@ impl Run {
 
     /// Starts `store recover` on a copy or its restored backup, while the other coordinators keep running.
     pub(super) fn start_recovery(&mut self, mut store_index: usize) {
-        // An open bug: the witnesses that a store has left would accept the recovery of an older copy.
-        if self.is_list_changing {
-            self.settle_cluster();
-        }
         self.is_recovering = true;
         if self.rng.random() {
             self.stores.push(self.stores[store_index].restore_backup(self.stream_count));
             store_index = self.stores.len() - 1;
         }
-        let id = self.start_coordinator(store_index);
+        // A backup may come with an earlier configuration, whose witnesses may still run.
+        let earlier = self.earlier_configurations.choose(&mut self.rng).cloned();
+        let id = match earlier.filter(|_| self.rng.random()) {
+            Some(indexes) => {
+                let current_indexes = std::mem::replace(&mut self.configured_indexes, indexes);
+                let id = self.start_coordinator(store_index);
+                self.configured_indexes = current_indexes;
+                self.coordinators[id].ignores_reloads = true;
+                id
+            }
+            None => self.start_coordinator(store_index),
+        };
         self.run_for(Duration::from_millis(250));
         if self.begin_recovery(id, false) {
             self.increment_count("recovery".into());
@@ -69,12 +78,16 @@ impl Run {
         self.run_for(Duration::from_secs(1));
         self.switch_all_coordinators(store_index);
         self.run_for(Duration::from_secs(2));
-        // An old copy may list witnesses that are gone. The operator must then stop every coordinator.
+        // An old copy may list witnesses that are gone. The operator must then stop every coordinator,
+        // and the replaced witnesses, which do not learn of their successors.
         let (mut stopped_ids, previous_branch) = (Vec::new(), self.find_active_branch(id));
         if !self.begin_recovery(id, false) {
             stopped_ids = self.list_running_coordinators();
             stopped_ids.retain(|other| *other != id);
             stopped_ids.iter().for_each(|id| self.kill_coordinator(*id));
+            for (index, witness) in self.witnesses.iter_mut().enumerate() {
+                witness.is_retired |= !self.configured_indexes.contains(&index);
+            }
             self.run_for(Duration::from_secs(2));
             assert!(self.begin_recovery(id, true), "availability: no recovery starts");
         }
@@ -94,10 +107,11 @@ impl Run {
         stopped_ids.into_iter().for_each(|id| self.restart_coordinator(id));
     }
 
-    /// Stops the witnesses that the configuration no longer lists, and abandons the unfinished recoveries.
+    /// Stops some witnesses that the configuration no longer lists, and abandons the unfinished recoveries.
     pub(super) fn finish_operator_tasks(&mut self) {
         for index in 0..self.witnesses.len() {
-            self.witnesses[index].is_retired |= !self.configured_indexes.contains(&index);
+            self.witnesses[index].is_retired |=
+                !self.configured_indexes.contains(&index) && self.rng.random_ratio(1, 8);
         }
         for store in &mut self.stores {
             let settings = store.read_snapshot(&[], &Default::default()).settings;

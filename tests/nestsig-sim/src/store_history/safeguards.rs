@@ -44,6 +44,8 @@ pub enum RemovedSafeguard {
     BranchCheck,
     /// A new list of witnesses replaces the old one in a single commit.
     JointList,
+    /// A reply has no list of witnesses, so a recovery does not learn of a later one.
+    ListInReply,
     /// A recovery closes no UUIDv7 ID.
     Cutoff,
     /// A recovery withholds no result.
@@ -105,6 +107,7 @@ impl Run {
             RemovedSafeguard::Freshness if !reply.has_proposal => {
                 Reply { checkpoint: Checkpoint::default(), ..reply }
             }
+            RemovedSafeguard::ListInReply => Reply { witnesses: WitnessList::default(), ..reply },
             RemovedSafeguard::Confirmation => Reply { has_proposal: true, ..reply },
             RemovedSafeguard::FourthWitness if index == self.configured_indexes[0] => {
                 let checkpoint = Checkpoint { heads: Heads::default(), ..reply.checkpoint };
@@ -195,7 +198,7 @@ fn alter_change(safeguard: RemovedSafeguard, change: &mut Change, heads: Heads) 
             let mut settings = Settings::from_value(configuration.settings.clone())
                 .expect("the settings are valid");
             if let Some(current) = settings.witnesses.next.take() {
-                settings.witnesses = WitnessList { current, next: None };
+                settings.witnesses.current = current;
             }
             configuration.settings = settings.to_value();
         }

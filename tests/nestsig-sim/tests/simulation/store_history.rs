@@ -93,6 +93,7 @@ define_removal_tests! {
     new_witness_id: NewWitnessId => "promise 3" from 87,
     branch_check: BranchCheck => "promise 3" from 2,
     joint_list: JointList => "promise 3" from 85,
+    list_in_reply: ListInReply => "promise 3" from 0,
     cutoff: Cutoff => "promise 3" from 2,
     withheld_results: WithheldResults => "a signature after its erasure" from 28,
     horizon: Horizon => "promise 3" from 1,
