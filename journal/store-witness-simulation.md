@@ -7,8 +7,8 @@ the cutoff, retention, six witnesses or any of its code. The simulations below, 
 
 | Run | Real code | Faults | Seeds run | In CI |
 |---|---|---|---|---|
-| `store_history` | Coordinators without a tree, and 4 or 6 witnesses | 32 kinds, 40 per seed | 20,000 pass | 200 |
-| The last two phases of every seed | Also signers, groups, reservations and the sweep | Crashed witnesses, rollbacks, forks, lossy failovers, a recovery | 2,200 alone, of which three showed the first open bug below; 248 with all phases pass | 48 |
+| `store_history` | Coordinators without a tree, and 4 or 6 witnesses | 32 kinds, 40 per seed | 20,000 passed, and 4,000 pass since recoveries also use earlier configurations | 200 |
+| The last two phases of every seed | Also signers, groups, reservations and the sweep | Crashed witnesses, rollbacks, forks, lossy failovers, a recovery | 2,200 alone, of which three showed the open bug below; 248 with all phases pass | 48 |
 | Raft's `simulation::coordinators` | Also three Raft members | Power loss, pauses, partitions, full and old disks, a restore of all members | 600 pass | 16 |
 
 One run with everything was rejected: a seed without a tree takes about 50 ms, and the bugs below needed up to 5,000 seeds. The price is two small drivers of `StoreWitness`.
@@ -22,15 +22,14 @@ workspace build links. Those runs have their own phases and only the clients' ch
 |---|---|---|
 | A coordinator answered `expired` once a quorum had the ID's time, although those witnesses had already given a recovery its cutoff. The new branch then signed the ID. | One seed of 3,200 | A reply from a later branch does not count. |
 | After a failover between the read and the commit of `store recover`, the lagging copy was declared complete, and no ID was closed. | One seed of 8,000 | The commit requires the links that were read. |
-| The recovery of a backup from before the list grew from four to six asked three witnesses, which share only one with a quorum of six. | Reading | If an unlisted witness knows the store, the configured ones vote too. |
+| The recovery of a backup from before the list grew from four to six asked three witnesses, which share only one with a quorum of six. | Reading | The next row's fix covers it. |
+| A backup with its old configuration asked witnesses that had left the list. Their cutoff was old, and their successors were not fenced. | Seed 12 shows it. | [A witness holds the list](store-witnesses.md#retired-witnesses) of its checkpoint. |
 
-Each has a test in `nestsig-coordinator/tests/durability/recovery.rs`, as have these two, which are open. The checkers and the simulated operator avoid exactly them.
+Each has a test in `nestsig-coordinator/tests/durability/recovery.rs`, as has this one, which is open. The checkers avoid exactly it.
 
 - **A recovered fork returns what it never confirmed.** A coordinator writes before it learns that its store was replaced. If that copy is then recovered, an ID that the other
   copy had answered has a second record. A signature is withheld until `repeated_erasures` is set, and a reservation is returned at once. A record does not say which link wrote it,
   and a witness keeps no old links, so a recovery cannot tell these records from confirmed ones. Withholding every closed ID for good would also end every open channel.
-- **Retired witnesses accept a recovery.** A backup with its old configuration asks witnesses that have since left the list. Their cutoff is old, and their successors are not
-  fenced. A witness would have to hold the latest list beside its checkpoint. Until then the manual says to stop retired witnesses.
 
 A wrong guess: eight of 200 seeds ended refused after `--replace-witnesses`. Coordinators that had kept running gave the new witnesses their confirmed checkpoint of a higher
 branch. That is safe, and the manual already says to stop them.
@@ -43,27 +42,28 @@ Each is removed from outside, by altering messages, snapshots or saves. The seed
 |---|---|---|
 | The check that a snapshot contains a quorum's replies | 0 | `not_found` after an answer |
 | The challenge | 2 | `not_found` after an answer |
-| Its dependence on the call's connection | 0 | `not_found` after an answer |
+| Its dependence on the call's connection | 2 | `not_found` after an answer |
 | Confirmation by a quorum | 117 | A second signature |
 | The coordinator's comparison of hashes | 18 | A second signature |
-| The witness's comparison of hashes | 147 | `not_found` after an answer |
-| The commit's content in its hash | 17 | A second signature |
-| The link in the snapshot of its own write | 19 | A signature after its erasure |
-| Values and links from one read | 0 | `not_found` after an answer |
+| The witness's comparison of hashes | 287 | A second signature |
+| The commit's content in its hash | 18 | A second signature |
+| The link in the snapshot of its own write | 33 | `not_found` after an answer |
+| Values and links from one read | 2 | `not_found` after an answer |
 | Adoption only of confirmed checkpoints | 19 | A signature after its erasure |
-| Adoption only forwards | 0 | `not_found` after an answer |
+| Adoption only forwards | 2 | `not_found` after an answer |
 | The sync before a reply | 78 | `expired` without a cause |
 | The fourth witness | 31 | `expired` without a cause |
 | One stale witness at a time | 19 | `not_found` after an answer |
 | A new ID for an emptied witness | 87 | A second signature |
 | The comparison of branches | 2 | `not_found` after an answer |
-| The joint list during a change | 85 | `not_found` after an answer |
+| The joint list during a change | 88 | A second signature |
+| The list in a witness's reply | 12 | `not_found` after an answer |
 | The cutoff | 2 | `not_found` after an answer |
-| Withheld results | 28 | A signature after its erasure |
+| Withheld results | 39 | A signature after its erasure |
 | The horizon of a deletion | 1 | A second signature |
 | A refusal only from a later snapshot | 1 | The intact store is refused |
 | Adoption | 4 | A stall with one witness down |
-| Pruning only of confirmed links | 10 | The intact store is refused |
+| Pruning only of confirmed links | 13 | The intact store is refused |
 
 With real sessions, witnesses that agree with everything give `not_found` after a signature and admit a restored Raft cluster, and a sweep that deletes every old record loses a live reservation.
 

@@ -46,6 +46,25 @@ a recovery and a change of witnesses (161 million each) and explicit messages wi
 - We expected that a write's own proposal could serve as its ask. It cannot: equal commits have equal hashes, so a clone that repeats a commit reaches an old confirmed checkpoint.
   The ask stays, but it is sent with the first read of a batch, and not at all while another write's proposal is about to follow.
 
+## Retired witnesses
+
+A backup with its old configuration could be recovered through witnesses that had left the list, and then signed an ID again. A quorum of each list has voted for its successor,
+so a witness now saves and returns the list of its checkpoint. Any quorum of the old list has such a voter that is not stale. A recovery takes the list with the highest version as its
+voters, and is refused without a quorum of it. It checks again on the replies that fence, since a running copy may have changed the list meanwhile.
+
+| Option | Result |
+|---|---|
+| The manual says to stop retired witnesses | No check. The simulator gives a wrong answer at seed 12. |
+| The configured witnesses vote too if an unlisted one knows the store | Replaced. It saw nothing with the old configuration. |
+| A witness keeps every list, and all vote | Not built. One list that is gone would force `--replace-witnesses` on every later recovery. |
+| Lists are ordered by their checkpoints | Not built. An unconfirmed fork can have more commits than the confirmed change. |
+| **Lists have a version: a branch and an index** | Chosen. An unfinished recovery keeps the version of the list that it fences, so it hides no later one from its repetition. |
+
+**Cost.** With four witnesses a list has 85 bytes. A request has two, and a reply and a saved entry have one. The effect on the rate was not measured.
+
+**Limit.** `--replace-witnesses` does not reach the replaced witnesses. Four of 1,600 seeds gave a wrong answer when those kept running and later served an older copy, so the manual
+says to stop them, and the simulated operator does.
+
 ## Bugs that this removes
 
 | Test | Fault |
