@@ -9,10 +9,6 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Blame | Healthy children were named as `late`, unrecorded, after a coordinator's pause, during store faults and during the removal of an address. |
 | Blame | A build that only started sealing jobs before its flush had one session of 36 ms, against a limit of 15, in `no_session_fails_when_any_one_process_is_lost`. |
 | Blame | Behind a leaf at depth 3 that holds every request for 0.8 s, at 100 sessions/s, a simulated call named the top group as `late`. |
-| Bookmarks | A replica whose link opens over 1 s after a coordinator's start is not awaited for its exchange. A coordinator that has reached only devices without bookmarks relies on its file. |
-| Bookmarks | A coordinator that keeps running on the original, against the manual, may not notice `store recover` on a copy with a new audit key. A bookmark may be void after a recovery if its clock is behind and its logical time has restarted. |
-| Bookmarks | With no child up, withheld keys leave a batch one round trip at a time, so 1,000 expired IDs can fail a readable one. A member of `8f30687` may report no uncovered key. |
-| Bookmarks | If the children return only voided positions, a full embedded store may treat every record as covered. |
 | Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. |
 | Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
 | Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
@@ -32,3 +28,4 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Reservations | A coordinator that stops between its decision and its claim leaves a later refusal as `outcome_unknown` until the nonce is released. |
 | Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. A peer waits once for each late claim of a stopped coordinator. The sweep of `8f30687` may delete the claims `N/ID`. |
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
+| Stores | A purge stops if damage hits a table file's unique ID. |
