@@ -68,7 +68,7 @@ Held rates of the same two commits, with delayed replies and without IFMA, in se
 | `replicated-held-rate-slow` | 6,620; 9,783; 10,344 | 6,620; 8,275; 9,252 |
 | `channel-held-rate` | 3,578; 5,000; 4,472 | 3,578; 3,783; 3,783 |
 
-A held rate needs a p99 within 100 ms. At 4,000 sessions/s, channel updates now exceed that on this machine, and stay well within the 2 s that the brief asks for.
+A held rate needs a p99 within 100 ms. At 4,000 sessions/s, channel updates now exceed that on this machine, and stay well within the target of 2 s.
 
 `a9d1bdb`, which adds key hashes to each commit, then ran against `8f30687` with at most 2% steal time. No run missed a session, and the slowest took 603 ms.
 

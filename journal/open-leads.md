@@ -29,3 +29,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. A peer waits once for each late claim of a stopped coordinator. The sweep of `8f30687` may delete the claims `N/ID`. |
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
 | Stores | A purge stops if damage hits a table file's unique ID. |
+| Stores | PostgreSQL keeps erased signatures unencrypted in its dead rows, WAL and archives until the operator removes them. |
+| Clients | `tree export --format xpub` prints a bare xpub, from which some wallets derive unspendable addresses. |
+| Clients | `psbt sign` does not sign `musig()` inputs, and its error asks for `--channel` even if that was given. |
+| Clients | While a cluster file's `trees` is empty or absent, `sign` trusts the coordinator's keys instead of refusing. |
