@@ -11,7 +11,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Blame | Behind a leaf at depth 3 that holds every request for 0.8 s, at 100 sessions/s, a simulated call named the top group as `late`. |
 | Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. |
 | Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
-| Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. CI skips the scenarios that need an earlier release. |
+| Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. |
 | Links | The entries and cancellation queues of removed replicas are never freed. |
 | Checkers | The fault harness's per-minute figures count no session of `--channel-updates`. |
 | Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |
@@ -24,10 +24,14 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Reservations | During upgrades from `8f30687`, testers' checkers flagged lost completions and culprits that end at an ancestor. Those that were traced came from old coordinators. |
 | Reservations | The tags of an expired status that no peer repeats may block checkpoints until a restart. By reading they do, which costs only log space. |
 | Reservations | After kills of all coordinators under load, 1 to 24 reserved nonces per node stayed without a reservation, although all signers were reachable. Some calls then named no culprit. |
-| Reservations | The gauge of reserved nonces omits kept replies, so a cordoned holder may restart before a takeover. A query may answer `not_found` for an old reservation that it has just found lost. |
+| Reservations | A query may answer `not_found` for an old reservation that it has just found lost. |
 | Reservations | A coordinator that stops between its decision and its claim leaves a later refusal as `outcome_unknown` until the nonce is released. |
-| Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. A peer waits once for each late claim of a stopped coordinator. The sweep of `8f30687` may delete the claims `N/ID`. |
+| Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. A peer waits once for each late claim of a stopped coordinator. |
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
+| Stores | Witnesses that `--replace-witnesses` has replaced can accept an older copy if they keep running. A repeated `store recover` ignores a different prefix or a later cutoff. A failing `backup --base` can create a new `backup.key`. |
+| Stores | A witness whose newer slot is damaged starts one save stale. A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |
+| Checkers | `overload_keeps_the_throughput_wherever_the_bottleneck_is` fails with some other seeds, so a new random draw can break it. |
+| Access | Against a signer of `21bc6881`, `freeze` advises a repeat that cannot succeed. |
 | Stores | A purge stops if damage hits a table file's unique ID. |
 | Stores | PostgreSQL keeps erased signatures unencrypted in its dead rows, WAL and archives until the operator removes them. |
 | Clients | `tree export --format xpub` prints a bare xpub, from which some wallets derive unspendable addresses. |
