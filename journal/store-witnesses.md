@@ -77,3 +77,43 @@ says to stop them, and the simulated operator does.
 | `peer_withholds_last_record_of_crashed_writer`, `collection_never_asks_stale_replica_again` | Answers depended on children's bookmarks. |
 
 The PostgreSQL cases are in [store-chain-postgres](store-chain-postgres.md).
+
+## Cost
+
+`21bc6881` (before) and `0a88438f` (after) ran alternately, three times each, on a virtual machine with 32 AMD EPYC threads, AVX2 and no other load.
+The second commit has every change in between, including the [AES-GCM-SIV suite](record-nonces.md). No change was timed alone.
+Each load ran for 10 s after a warm-up of 2 s, on a new cluster without faults. No run missed a session. Cells are medians, with ranges in parentheses.
+
+| Load, sessions/s | Commit | p50, ms | p99, ms | CPU per session, ms | Steal time, % |
+|---|---|---|---|---|---|
+| Embedded, 4,000 | Before | 21 (17 to 27) | 37 (25 to 46) | 3.17 (2.90 to 3.36) | 4 (0 to 10) |
+| | After | 21 (20 to 21) | 32 (31 to 34) | 3.23 (3.20 to 3.26) | 4 (3 to 4) |
+| Replicated, 4,000 | Before | 41 (29 to 46) | 65 (42 to 76) | 4.19 (4.00 to 4.32) | 16 (8 to 19) |
+| | After | 24 (24 to 25) | 39 (36 to 39) | 3.84 (3.82 to 3.87) | 6 (5 to 6) |
+| Embedded, 2,000 as channel updates | Before | 37 (34 to 38) | 72 (64 to 87) | 6.59 (6.56 to 6.72) | 6 (5 to 7) |
+| | After | 30 (29 to 32) | 58 (51 to 67) | 6.53 (6.43 to 6.60) | 3 (2 to 4) |
+| Replicated, 2,000 as channel updates | Before | 144 (143 to 201) | 321 (318 to 367) | 10.30 (10.26 to 10.37) | 13 (13 to 15) |
+| | After | 81 (63 to 86) | 226 (174 to 241) | 10.69 (10.58 to 10.72) | 7 (5 to 9) |
+
+Median CPU changed by +2%, -9%, -1% and +4%, in the table's order. All witnesses together take 0.08 to 0.09 ms more per ordinary session, and 0.3 to 0.4 ms more
+per session of a channel update. Coordinators take up to 0.18 ms less.
+
+The lower latencies do not establish a gain. Steal time was mostly above the few percent at which a run should be discarded, and higher for `21bc6881`, for an unknown reason.
+The only load without steal time, `21bc6881` with the embedded store, had a p50 of 17 ms, a p99 of 25 ms and 2.90 ms of CPU. The median of `0a88438f` takes 11% more CPU than that.
+
+The runs are too short to show that a rate is sustained. Not measured: PostgreSQL, slow leaves, delayed links and held rates.
+
+In a checkout of each commit:
+
+```sh
+cargo build --locked --release --package nestsig --features fault-injection
+PYTHONPATH=benchmarks python3 - <<'EOF'
+from cluster import start_cluster
+from measurement import LARGE, REPLICATED, measure_load, print_roles
+
+for rate, options in ((4000, ""), (2000, "--channel-updates --channels 5000")):
+    for label, layout in (("embedded", ""), ("replicated", REPLICATED)):
+        with start_cluster(LARGE, f"--allow-counterparty {layout}") as cluster:
+            print_roles(measure_load(label, cluster, rate, options, duration_s=10))
+EOF
+```
