@@ -12,4 +12,15 @@
 | A cluster test reserves three threads | Only five had run at a time. |
 | 21bc6881 is built for the upgrade scenarios | They had been skipped. |
 
+**Result.** One run in a fresh clone took 22.5 minutes, with `cargo-deny` and `cargo-nextest` already installed. That misses the goal of 15.
+
+| Stage | Seconds |
+|---|---|
+| RocksDB and the test tools | 157 |
+| Builds, linters and the constant-time check, which is the longest, with 4,900 s of CPU | 577 |
+| 1,315 Rust tests | 200 |
+| 39 scenarios under load, then 537 others | 383 |
+
+The builds saturate all cores, so more concurrency cannot shorten them. The constant-time check's four builds are the next target.
+
 Not done: moving scenarios into the simulator, and replacing sleeps with waits for state.

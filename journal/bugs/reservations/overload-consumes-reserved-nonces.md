@@ -16,3 +16,4 @@ design](closed-group-link-consumes-reservations.md).
 **Tests** The scenario, and `attempt_outlives_its_call`.
 
 The scenario's load has [almost no goodput](../blame/unlimited-checks-collapse-goodput.md). If it signs nothing, the scenario continues at lower rates.
+That set-up failed in 1 of 16 runs: attempts outlive their calls, so the next `bench` could not reserve, and started no session. It now waits for that backlog.

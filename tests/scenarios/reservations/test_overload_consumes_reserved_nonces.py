@@ -8,6 +8,7 @@ second with the default timeout. No process stops and no link closes. With `--co
 
 import os
 import subprocess
+import time
 
 import pytest
 
@@ -28,6 +29,14 @@ def run_load(cluster, rate):
     return finish_bench(start_bench(cluster, "large", rate, 6, *options))
 
 
+def run_load_after_backlog(cluster, rate):
+    """While an earlier run's attempts drain, `bench` fails to reserve and starts no session."""
+    deadline = time.monotonic() + 60
+    while not (history := run_load(cluster, rate)):
+        require(time.monotonic() < deadline, "expected the backlog to drain within 60 s")
+    return history
+
+
 def test_overload_consumes_reserved_nonces():
     with Cluster(REPOSITORY / "topologies/large.toml", "--allow-counterparty") as cluster:
         cluster.wait_until_signing("large")
@@ -45,7 +54,7 @@ def test_overload_consumes_reserved_nonces():
                 break
         for rate in FALLBACK_RATES:
             if "signed" not in count_outcomes(history):
-                run = run_load(cluster, rate)
+                run = run_load_after_backlog(cluster, rate)
                 is_overloaded = count_outcomes(run).keys() & {"overloaded", "outcome_unknown"}
                 require(is_overloaded, f"{rate}/s is no overload: {count_outcomes(run)}")
                 history += run
