@@ -80,7 +80,7 @@ The PostgreSQL cases are in [store-chain-postgres](store-chain-postgres.md).
 
 ## Cost
 
-`21bc6881` (before) and `0a88438f` (after) ran alternately, three times each, on a virtual machine with 32 AMD EPYC threads, AVX2 and no other load.
+`21bc6881` (before) and `38d1138e` (after) ran alternately, three times each, on a virtual machine with 32 AMD EPYC threads, AVX2 and no other load.
 The second commit has every change in between, including the [AES-GCM-SIV suite](record-nonces.md). No change was timed alone.
 Each load ran for 10 s after a warm-up of 2 s, on a new cluster without faults. No run missed a session. Cells are medians, with ranges in parentheses.
 
@@ -99,7 +99,7 @@ Median CPU changed by +2%, -9%, -1% and +4%, in the table's order. All witnesses
 per session of a channel update. Coordinators take up to 0.18 ms less.
 
 The lower latencies do not establish a gain. Steal time was mostly above the few percent at which a run should be discarded, and higher for `21bc6881`, for an unknown reason.
-The only load without steal time, `21bc6881` with the embedded store, had a p50 of 17 ms, a p99 of 25 ms and 2.90 ms of CPU. The median of `0a88438f` takes 11% more CPU than that.
+The only load without steal time, `21bc6881` with the embedded store, had a p50 of 17 ms, a p99 of 25 ms and 2.90 ms of CPU. The median of `38d1138e` takes 11% more CPU than that.
 
 The runs are too short to show that a rate is sustained. Not measured: PostgreSQL, slow leaves, delayed links and held rates.
 
