@@ -5,13 +5,14 @@
 //! `journal/store-log-corruption.md`.
 //!
 //! The file has four 8-byte fields: magic, version, commit number and its bitwise complement.
-//! Integers are big-endian. It fits in one sector, so an overwrite is atomic.
+//! Integers are big-endian. It fits in one sector, so a crash cannot tear an overwrite.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use nestsig_store::StoreError;
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ const UNCOUNTED_FORMAT_VERSION: u64 = 1;
 /// Every synced commit stores its number under this key. RocksDB's own sequence number cannot
 /// serve: recovery also takes it from the manifest, even if the log has lost those writes.
 const COMMIT_NUMBER_KEY: &[u8] = b"commit_number";
+const TORN_READ_RETRY_COUNT: usize = 10;
+const TORN_READ_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The content of the file.
 #[derive(Clone, Copy)]
@@ -165,6 +168,17 @@ pub(crate) fn contains_store(directory: &Path) -> Result<bool, OpenError> {
 
 /// Checks the format version of the store in `directory` and returns its watermark.
 pub(crate) fn read_watermark(directory: &Path) -> Result<StoredWatermark, OpenError> {
+    // A read that overlaps the owner's overwrite can return bytes of both commit numbers.
+    for _ in 0..TORN_READ_RETRY_COUNT {
+        match read_watermark_once(directory) {
+            Err(OpenError::Corrupt { .. }) => std::thread::sleep(TORN_READ_RETRY_DELAY),
+            result => return result,
+        }
+    }
+    read_watermark_once(directory)
+}
+
+fn read_watermark_once(directory: &Path) -> Result<StoredWatermark, OpenError> {
     let content =
         fs::read(directory.join(WATERMARK_FILE_NAME)).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => OpenError::NotAStore {

@@ -13,6 +13,9 @@ repeated. The reader opens all table files at once, so that a compaction cannot 
 
 Rejected: requesting a checkpoint anyway, whose flush could fill the disk.
 
+A second cause appeared in one CI run, at its 756th backup: the watermark had invalid content. By reading, that is a read during the owner's overwrite, which
+Linux does not make atomic. An invalid watermark is now read again for 100 ms. No test forces that overlap.
+
 **Cost**: With more table files than half of `RLIMIT_NOFILE`, a compaction can still fail such a backup, with an I/O error.
 
 **Tests**: `backups_of_a_nearly_full_disk_succeed_during_flushes_and_compactions`.
