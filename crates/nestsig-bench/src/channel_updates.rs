@@ -27,7 +27,7 @@ const MAX_DRAW_COUNT: usize = 16;
 /// The calls that may be needed to learn whether a reserved nonce has signed.
 const MAX_REPEAT_COUNT: usize = 8;
 
-/// The calls of an update, in their order.
+/// The calls of an update. The three after the first are one round trip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Step {
@@ -65,6 +65,8 @@ struct Channel {
     nonce: Option<PublicNonce>,
     /// The session of our current commitment.
     commitment_index: Option<usize>,
+    /// The reservations that a failed update left, until their release is confirmed.
+    unused_indexes: Vec<usize>,
 }
 
 /// The channels of a run.
@@ -95,6 +97,7 @@ impl Channels {
                 nonce_index: channel as usize,
                 nonce: nonce.map(PublicNonce::from_byte_array).transpose()?,
                 commitment_index: None,
+                unused_indexes: Vec::new(),
             })))
         });
         let channels = channels.collect::<Result<_>>()?;
@@ -123,7 +126,9 @@ impl Channels {
     pub(crate) fn list_nonce_indexes(&self) -> Vec<usize> {
         let channels = (0..self.workload.options.channels)
             .filter_map(|channel| self.replace_channel(channel, None));
-        channels.map(|channel| channel.nonce_index).collect()
+        channels
+            .flat_map(|channel| channel.unused_indexes.into_iter().chain([channel.nonce_index]))
+            .collect()
     }
 
     fn replace_channel(&self, channel: u32, state: Option<Channel>) -> Option<Channel> {
@@ -170,7 +175,7 @@ impl Channels {
         let (workload, channel) = (&self.workload, result.channel);
         let nonce = match state.nonce {
             Some(nonce) => nonce,
-            None => self.reserve_nonce(channel, state).await?,
+            None => *state.nonce.insert(self.reserve_nonce(channel, state.nonce_index).await?),
         };
         let key = state.counterparty.keypair.public_key();
         let theirs = SessionInputs {
@@ -191,32 +196,43 @@ impl Channels {
             nonce_index: result.nonce_index,
             counterparty_signature: Some(signature),
         };
-        let mut sent_at = Instant::now();
-        let mut finish_step = |step: Step| {
-            let latency = std::mem::replace(&mut sent_at, Instant::now()).elapsed();
-            *result.latencies[step as usize].insert(latency)
-        };
-        let response =
-            self.complete_commitment(index + 1, workload.build_session(index + 1, ours)).await;
-        if !response.as_ref().is_err_and(|error| error.code().is_rejection()) {
-            (state.nonce, state.nonce_index) = (None, workload.options.channels as usize + index);
-        }
-        let response = response?;
-        self.recorder.record_session(index + 1, finish_step(Step::CompleteOurs), Ok(response));
-
         // The first update of a channel has no previous commitment, and erases its other session instead.
-        let session_id =
-            workload.derive_session_id(state.commitment_index.replace(index + 1).unwrap_or(index));
-        let erasure = SessionRequest {
-            session_id,
-            timeout_ms: Some(workload.options.timeout_ms),
-            ..Default::default()
+        let previous_index = state.commitment_index.unwrap_or(index);
+        let next_nonce_index = workload.options.channels as usize + index;
+        let completion = measure_call(async {
+            let (sent_at, request) = (Instant::now(), workload.build_session(index + 1, ours));
+            let response = self.complete_commitment(index + 1, request).await?;
+            self.recorder.record_session(index + 1, sent_at.elapsed(), Ok(response));
+            Ok(())
+        });
+        let erasure = measure_call(self.erase_session(previous_index));
+        let reservation = measure_call(self.reserve_nonce(channel, next_nonce_index));
+        let (completion, erasure, reservation) = if workload.options.sequential_calls {
+            (completion.await, erasure.await, reservation.await)
+        } else {
+            tokio::join!(completion, erasure, reservation)
         };
-        self.transport.client.execute_call(Request::EraseSession(erasure)).await?;
-        finish_step(Step::Erase);
-        self.reserve_nonce(channel, state).await?;
-        finish_step(Step::Reserve);
-        result.latencies[Step::WholeUpdate as usize] = Some(start.elapsed());
+        let update_latency = start.elapsed();
+
+        let next_nonce = reservation.as_ref().ok().map(|(nonce, _)| *nonce);
+        match &completion {
+            Err(error) if error.code().is_rejection() => {
+                state.unused_indexes.push(next_nonce_index)
+            }
+            completion => {
+                match completion {
+                    Ok(_) => state.commitment_index = Some(index + 1),
+                    Err(_) => state.unused_indexes.push(state.nonce_index),
+                }
+                (state.nonce, state.nonce_index) = (next_nonce, next_nonce_index);
+            }
+        }
+        self.release_unused_nonces(state).await;
+
+        result.latencies[Step::CompleteOurs as usize] = Some(completion?.1);
+        result.latencies[Step::Erase as usize] = Some(erasure?.1);
+        result.latencies[Step::Reserve as usize] = Some(reservation?.1);
+        result.latencies[Step::WholeUpdate as usize] = Some(update_latency);
         Ok(())
     }
 
@@ -241,12 +257,38 @@ impl Channels {
         receiver.await.map_err(|error| Error::new(ErrorCode::OutcomeUnknown, error.to_string()))?
     }
 
-    async fn reserve_nonce(&self, channel: u32, state: &mut Channel) -> Result<PublicNonce, Error> {
-        let request = self.workload.build_reservation(state.nonce_index, channel);
-        let nonce = parse_reserved_nonce(&self.transport.client.execute_call(request).await?);
-        state.nonce = nonce.and_then(|nonce| PublicNonce::from_byte_array(&nonce).ok());
-        state
-            .nonce
+    async fn erase_session(&self, index: usize) -> Result<(), Error> {
+        let erasure = SessionRequest {
+            session_id: self.workload.derive_session_id(index),
+            timeout_ms: Some(self.workload.options.timeout_ms),
+            ..Default::default()
+        };
+        self.transport.client.execute_call(Request::EraseSession(erasure)).await.map(drop)
+    }
+
+    async fn reserve_nonce(&self, channel: u32, nonce_index: usize) -> Result<PublicNonce, Error> {
+        let request = self.workload.build_reservation(nonce_index, channel);
+        parse_reserved_nonce(&self.transport.client.execute_call(request).await?)
+            .and_then(|nonce| PublicNonce::from_byte_array(&nonce).ok())
             .ok_or_else(|| Error::new(ErrorCode::OutcomeUnknown, "the reserved nonce is not valid"))
     }
+
+    /// Stops at the first release without an answer. A later update or the run's end repeats it.
+    async fn release_unused_nonces(&self, state: &mut Channel) {
+        while let Some(&nonce_index) = state.unused_indexes.last() {
+            let nonce_id = self.workload.derive_nonce_id(nonce_index);
+            match self.transport.client.release_nonce(&nonce_id).await {
+                Err(error) if error.code() != ErrorCode::NotFound => return,
+                _ => state.unused_indexes.pop(),
+            };
+        }
+    }
+}
+
+/// Adds the call's latency to its result.
+async fn measure_call<T>(
+    call: impl Future<Output = Result<T, Error>>,
+) -> Result<(T, Duration), Error> {
+    let sent_at = Instant::now();
+    Ok((call.await?, sent_at.elapsed()))
 }
