@@ -11,6 +11,11 @@ pub fn parse_raw_points(encodings: &[&[u8; 64]]) -> Vec<Result<Point, PointError
     (get_operations().parse_raw_points)(encodings)
 }
 
+/// Returns [`Point::from_compressed`] of each encoding.
+pub fn parse_compressed_points(encodings: &[&[u8; 33]]) -> Vec<Result<Point, PointError>> {
+    (get_operations().parse_compressed_points)(encodings)
+}
+
 /// Returns the sum of each list. Lists may differ in length; an empty list sums to infinity.
 pub fn sum_point_lists<List: AsRef<[Point]>>(lists: &[List]) -> Vec<Point> {
     let lists: Vec<_> = lists.iter().map(AsRef::as_ref).collect();

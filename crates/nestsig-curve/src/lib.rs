@@ -38,7 +38,8 @@ pub use backend::{
 pub use batch::{
     add_generator_multiples, add_point_multiples, compute_linear_combination,
     compute_linear_combination_on_second_backend, is_linear_combination_infinity,
-    multiply_generator_secret, multiply_points, multiply_tables, parse_raw_points, sum_point_lists,
+    multiply_generator_secret, multiply_points, multiply_tables, parse_compressed_points,
+    parse_raw_points, sum_point_lists,
 };
 pub use library::ffi::{derive_public_key, verify_bip340, verify_bip340_with_point};
 pub use point::{Point, PointError};

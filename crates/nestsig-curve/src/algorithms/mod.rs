@@ -25,13 +25,14 @@ use crate::scratch::run_with_scratch;
 use crate::sha256::{CompressFunction, compress_serially};
 use crate::{Point, PointError, PointTable, Scalar, SecretScalar};
 
-type ParseFunction = fn(&[&[u8; 64]]) -> Vec<Result<Point, PointError>>;
+type ParseFunction<const SIZE: usize> = fn(&[&[u8; SIZE]]) -> Vec<Result<Point, PointError>>;
 type BatchFunction<Item> = fn(&[Item]) -> Vec<Point>;
 
 /// One back end's implementation of the crate's batch functions of the same names.
 #[allow(missing_docs)]
 pub struct Operations {
-    pub parse_raw_points: ParseFunction,
+    pub parse_raw_points: ParseFunction<64>,
+    pub parse_compressed_points: ParseFunction<33>,
     pub sum_point_lists: fn(&[&[Point]]) -> Vec<Point>,
     pub add_generator_multiples: BatchFunction<(Point, Scalar)>,
     pub add_point_multiples: BatchFunction<(Point, Scalar, Point)>,
@@ -58,6 +59,7 @@ impl Operations {
         }
         Self {
             parse_raw_points: instantiate!(parse::parse_raw_points),
+            parse_compressed_points: instantiate!(parse::parse_compressed_points),
             sum_point_lists: instantiate!(sum::sum_point_lists),
             add_generator_multiples: instantiate!(fixed_base::add_generator_multiples),
             add_point_multiples: instantiate!(variable_base::add_point_multiples),

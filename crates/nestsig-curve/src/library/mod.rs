@@ -7,6 +7,9 @@ use crate::{Point, Scalar};
 
 pub(crate) const OPERATIONS: Operations = Operations {
     parse_raw_points: |encodings| encodings.iter().copied().map(Point::from_raw).collect(),
+    parse_compressed_points: |encodings| {
+        encodings.iter().copied().map(Point::from_compressed).collect()
+    },
     sum_point_lists: |lists| lists.iter().copied().map(ffi::sum_points).collect(),
     add_generator_multiples: |items| items.iter().map(ffi::add_generator_multiple).collect(),
     add_point_multiples: |items| items.iter().map(ffi::add_point_multiple).collect(),

@@ -65,6 +65,7 @@ pub(crate) fn collect_expressions() -> BTreeSet<Expression> {
         (Point::GENERATOR, reduce_scalar(&[0x5A; 32]) * reduce_scalar(&[0xC3; 32]));
     for count in [1, 64] {
         (operations.parse_raw_points)(&vec![&point.to_raw(); count]);
+        (operations.parse_compressed_points)(&vec![&point.to_compressed(); count]);
         (operations.sum_point_lists)(&vec![&[point; 9][..]; count]);
         (operations.add_generator_multiples)(&vec![(point, scalar); count]);
         (operations.add_point_multiples)(&vec![(point, scalar, point); count]);

@@ -24,12 +24,18 @@ pub(crate) fn compute_expected(terms: &[(Scalar, Point)]) -> Point {
     })
 }
 
-/// Checks that both parsers accept exactly infinity and what libsecp256k1 accepts.
+/// Checks that the parsers accept exactly what libsecp256k1 accepts, and the raw form of infinity.
 pub(crate) fn check_parsing(raw: &[u8; 64]) {
     let expected = parse_reference(raw).map(|key| key.serialize());
     let expected = expected.or((*raw == [0; 64]).then_some([0; 33]));
     assert_eq!(Point::from_raw(raw).ok().map(|point| point.to_compressed()), expected, "{raw:x?}");
     assert_eq!(parse_raw_points(&[raw]), [Point::from_raw(raw)], "{raw:x?}");
+    for prefix in [2, 3, raw[63]] {
+        let mut compressed = [prefix; 33];
+        compressed[1..].copy_from_slice(&raw[..32]);
+        let expected = [Point::from_compressed(&compressed)];
+        assert_eq!(parse_compressed_points(&[&compressed]), expected, "{compressed:x?}");
+    }
 }
 
 /// Checks every batch function of the active back end on `(P, k, Q)` items.
@@ -56,6 +62,13 @@ pub(crate) fn check_batch(items: &[(Point, Scalar, Point)]) {
     }
     let expected: Vec<_> = encodings.iter().map(Point::from_raw).collect();
     assert_eq!(parse_raw_points(&Vec::from_iter(&encodings)), expected, "{encodings:x?}");
+    let mut encodings: Vec<_> = items.iter().map(|(p, ..)| p.to_compressed()).collect();
+    for (bytes, [.., index, bits]) in encodings.iter_mut().zip(scalars.iter().map(serialize_scalar))
+    {
+        bytes[usize::from(index % 33)] ^= bits & 1;
+    }
+    let expected: Vec<_> = encodings.iter().map(Point::from_compressed).collect();
+    assert_eq!(parse_compressed_points(&Vec::from_iter(&encodings)), expected, "{encodings:x?}");
 
     let points: Vec<_> = items.iter().flat_map(|&(p, _, q)| [p, q]).collect();
     let lists: Vec<_> = (0..points.len()).map(|end| &points[end - end % 7..end]).collect();
