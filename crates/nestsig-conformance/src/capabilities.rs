@@ -1,8 +1,11 @@
 //! The checks of the optional capabilities.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_musig::PublicKey;
 use nestsig_node::synthetic_tree::SyntheticTree;
+use nestsig_wire::outbox::Outbox;
 use nestsig_wire::report::{Reason, open_report};
 use nestsig_wire::reservation_id::has_replica_tag;
 use nestsig_wire::{Capabilities, ChildRecord, NonceState, ParentRecord, SignRequest};
@@ -29,6 +32,19 @@ pub const CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         Capabilities::HINTS,
         list_checks! {
             "signs correctly with a right or a wrong hint" => check_hints,
+        },
+    ),
+    (
+        Capabilities::COMPACT_PATHS,
+        list_checks! {
+            "signs with a compact nonce path" => check_compact_paths,
+            "refuses a compact nonce path with infinity" => check_compact_infinity,
+        },
+    ),
+    (
+        Capabilities::SIGN_DELTAS,
+        list_checks! {
+            "decodes Sign deltas, starting anew in each frame" => check_sign_deltas,
         },
     ),
 ];
@@ -120,6 +136,59 @@ async fn check_hints(device: &Device) -> Result<()> {
         }
         link.send_requests(&requests);
         link.expect_signatures(&requests).await.with_context(|| format!("{kind} hint"))?;
+    }
+    Ok(())
+}
+
+async fn check_compact_paths(device: &Device) -> Result<()> {
+    let mut link = ChildLink::open(device).await?;
+    let mut requests = Vec::new();
+    for (tree, is_compact) in
+        [(&device.trees.flat, true), (&device.trees.nested, true), (&device.trees.nested, false)]
+    {
+        let mut prepared = prepare_with_new_nonce(&mut link, tree).await?;
+        if is_compact {
+            prepared.request.context.nonce_path =
+                tree.compact_nonce_path(&prepared.request.context)?;
+        }
+        requests.push(prepared);
+    }
+    link.send_requests(&requests);
+    link.expect_signatures(&requests).await
+}
+
+async fn check_compact_infinity(device: &Device) -> Result<()> {
+    let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.nested);
+    // The top level has a sum of 128 bytes and two digest differences.
+    for offset in [192, 192 + 33] {
+        let mut prepared = prepare_with_new_nonce(&mut link, tree).await?;
+        let mut nonce_path = tree.compact_nonce_path(&prepared.request.context)?.to_vec();
+        nonce_path[offset..][..33].fill(0);
+        prepared.request.context.nonce_path = nonce_path.into();
+        let result = link.expect_refusal(&prepared, Reason::InvalidContext).await;
+        result.with_context(|| format!("infinity at offset {offset}"))?;
+    }
+    Ok(())
+}
+
+async fn check_sign_deltas(device: &Device) -> Result<()> {
+    let (mut link, mut outbox) = (ChildLink::open(device).await?, Outbox::default());
+    outbox.set_delta_support(true);
+    for _ in 0..2 {
+        let mut requests = Vec::new();
+        for tree in [&device.trees.flat, &device.trees.nested] {
+            for _ in 0..3 {
+                requests.push(prepare_with_new_nonce(&mut link, tree).await?);
+            }
+        }
+        // A request ID that decreases is sent whole.
+        requests.swap(4, 5);
+        let now = Instant::now();
+        for prepared in &requests {
+            outbox.push(now, &ParentRecord::Sign(prepared.request.clone()));
+        }
+        outbox.flush(now, |frame| link.send_frame(frame));
+        link.expect_signatures(&requests).await?;
     }
     Ok(())
 }

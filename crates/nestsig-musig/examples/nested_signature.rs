@@ -71,7 +71,7 @@ fn main() -> Result<()> {
     };
     let session = begin_top_sessions(&[input]).remove(0)?;
     let mut group_path = session.nonce_path().to_vec();
-    group_nonce.encode_level(&group_children, &mut group_path);
+    group_nonce.encode_level(PathEncoding::Full, &group_children, &mut group_path);
     let sum = first.sign_message(&[&top, &group], &group_path)?
         + second.sign_message(&[&top, &group], &group_path)?
         + third.sign_message(&[&top], session.nonce_path())?;

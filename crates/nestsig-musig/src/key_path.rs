@@ -1,10 +1,9 @@
-//! A participant's enrolled position in a tree, and the check of a nonce path against it.
+//! A participant's enrolled position in a tree.
 
-use nestsig_curve::{Point, PointError, Scalar};
+use nestsig_curve::Scalar;
 
 use crate::key_aggregation::sort_distinct_keys;
-use crate::nonce_aggregation::{LEVEL_NONCE_SIZE, NonceLevel};
-use crate::{Error, GroupKey, InternalNonce, PublicKey, Result, SessionKey, get_level_size};
+use crate::{Error, GroupKey, PublicKey, Result, SessionKey};
 
 /// The most aggregating nodes above a signer, including the top node.
 pub const MAX_DEPTH: usize = 8;
@@ -26,11 +25,11 @@ pub struct KeyPath {
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
-struct Level {
-    key: PublicKey,
-    child_count: usize,
+pub(crate) struct Level {
+    pub(crate) key: PublicKey,
+    pub(crate) child_count: usize,
     /// The index of the child that is on the path.
-    child_index: usize,
+    pub(crate) child_index: usize,
 }
 
 impl KeyPath {
@@ -96,9 +95,9 @@ impl KeyPath {
         self.levels.len()
     }
 
-    /// The size in bytes of every nonce path for this key path.
-    pub fn nonce_path_size(&self) -> usize {
-        self.levels.iter().map(|level| get_level_size(level.child_count)).sum()
+    /// The ancestors, top node first.
+    pub(crate) fn levels(&self) -> &[Level] {
+        &self.levels
     }
 
     /// Returns the product `A` of the key coefficients between `key` and the participant.
@@ -110,115 +109,5 @@ impl KeyPath {
                     * self.lower_coefficient
             }
         }
-    }
-
-    /// Iterates over the encoded points of `nonce_path`, two per level. A path of the wrong size
-    /// yields as many, of which some may be zeros.
-    pub(crate) fn iter_path_points<'a>(
-        &self,
-        mut nonce_path: &'a [u8],
-    ) -> impl Iterator<Item = &'a [u8; 64]> {
-        self.levels.iter().flat_map(move |level| {
-            let sum = nonce_path.first_chunk().unwrap_or(&[0; LEVEL_NONCE_SIZE]);
-            nonce_path = nonce_path.get(get_level_size(level.child_count)..).unwrap_or_default();
-            sum.as_chunks().0
-        })
-    }
-
-    /// Parses `nonce_path`, checks that its last level lists `own_digest`, and returns its top level.
-    /// Appends the other levels to `groups`, lowest first. The path commits to `own_digest` only if
-    /// each of them also passes [`PathGroup::check_digest`]. `points` are the parsed results of
-    /// [`iter_path_points`](Self::iter_path_points).
-    pub(crate) fn parse_nonce_path<'a>(
-        &'a self,
-        nonce_path: &'a [u8],
-        points: &[Result<Point, PointError>],
-        own_digest: &[u8; 32],
-        groups: &mut Vec<PathGroup<'a>>,
-    ) -> Result<PathLevel<'a>> {
-        let (expected, actual) = (self.nonce_path_size(), nonce_path.len());
-        if expected != actual {
-            return Err(Error::NoncePathSize { expected, actual });
-        }
-        self.check_listed_digest(self.depth() - 1, nonce_path, own_digest)?;
-        let mut upper_path = nonce_path;
-        for (level_index, Level { child_count, .. }) in self.levels.iter().enumerate().skip(1).rev()
-        {
-            let bytes;
-            (upper_path, bytes) =
-                upper_path.split_at(upper_path.len() - get_level_size(*child_count));
-            let Some(level) = PathLevel::new(bytes, &points[2 * level_index..])
-                .filter(|level| level.sum.check_finite().is_ok())
-            else {
-                return Err(Error::InvalidPathNonce { level: level_index });
-            };
-            groups.push(PathGroup { level, level_index, key_path: self, upper_path });
-        }
-        PathLevel::new(upper_path, points).ok_or(Error::InvalidPathNonce { level: 0 })
-    }
-
-    /// Checks that `nonce_path`, which ends with `level`, lists `digest` for the child on the path.
-    fn check_listed_digest(
-        &self,
-        level: usize,
-        nonce_path: &[u8],
-        digest: &[u8; 32],
-    ) -> Result<()> {
-        let Level { child_count, child_index: index, .. } = self.levels[level];
-        let listed_digest = nonce_path.as_rchunks().1.iter().nth_back(child_count - 1 - index);
-        if listed_digest == Some(digest) {
-            Ok(())
-        } else {
-            Err(Error::DigestMismatch { level, index })
-        }
-    }
-}
-
-/// One level of a nonce path.
-pub(crate) struct PathLevel<'a> {
-    pub(crate) sum: InternalNonce,
-    child_digests: &'a [[u8; 32]],
-}
-
-impl<'a> PathLevel<'a> {
-    #[inline]
-    fn new(bytes: &'a [u8], points: &[Result<Point, PointError>]) -> Option<Self> {
-        Some(Self {
-            sum: InternalNonce([points[0].ok()?, points[1].ok()?]),
-            child_digests: bytes[LEVEL_NONCE_SIZE..].as_chunks().0,
-        })
-    }
-}
-
-impl NonceLevel for &PathLevel<'_> {
-    fn append_hash_input(&self, input: &mut Vec<u8>) {
-        self.sum.append_bytes(input);
-        self.child_digests.iter().for_each(|digest| input.extend_from_slice(digest));
-    }
-}
-
-/// A level of a nonce path below the top node.
-pub(crate) struct PathGroup<'a> {
-    level: PathLevel<'a>,
-    level_index: usize,
-    key_path: &'a KeyPath,
-    /// The encoded levels above this one.
-    upper_path: &'a [u8],
-}
-
-impl PathGroup<'_> {
-    /// Checks that the level above lists `digest`, the hash of this level.
-    pub(crate) fn check_digest(&self, digest: &[u8; 32]) -> Result<()> {
-        self.key_path.check_listed_digest(self.level_index - 1, self.upper_path, digest)
-    }
-
-    pub(crate) fn get_nonce_and_key(&self) -> (&InternalNonce, [u8; 32]) {
-        (&self.level.sum, self.key_path.levels[self.level_index].key.to_x_only_bytes())
-    }
-}
-
-impl NonceLevel for PathGroup<'_> {
-    fn append_hash_input(&self, input: &mut Vec<u8>) {
-        (&self.level).append_hash_input(input);
     }
 }

@@ -5,8 +5,8 @@ use std::iter::zip;
 use bytes::Bytes;
 use nestsig_musig::{
     Contribution, Counterparty, GroupKey, KeyPath, KeySelector, PartialCheck, PartialSignature,
-    PublicKey, PublicNonce, Result, SecretKey, SessionValues, TopInput, aggregate_contributions,
-    begin_top_sessions, derive_keys,
+    PathEncoding, PublicKey, PublicNonce, Result, SecretKey, SessionInput, SessionValues, TopInput,
+    aggregate_contributions, begin_top_sessions, convert_nonce_paths, derive_keys,
 };
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_wire::report::AuditSecretKey;
@@ -141,6 +141,20 @@ impl SyntheticTree {
         self.levels.iter().map(|(group, _)| group.child_keys())
     }
 
+    /// Returns the compact encoding of the full nonce path of `context`.
+    pub fn compact_nonce_path(&self, context: &SigningContext) -> Result<Bytes> {
+        let SigningContext { selector, message, nonce_path, .. } = context;
+        // Only an expansion reads the digest.
+        let input = SessionInput {
+            key_path: &self.key_path,
+            selector,
+            message,
+            nonce_path,
+            digest: &[0; 32],
+        };
+        convert_nonce_paths(&[(input, PathEncoding::Compact)], 0).remove(0).map(Bytes::from)
+    }
+
     /// Computes what the ancestors compute in both rounds, for each of `parameters`.
     pub fn create_sessions(
         &self,
@@ -182,7 +196,11 @@ impl SyntheticTree {
                 let mut nonce_path = top_session.nonce_path().to_vec();
                 let mut values = top_session.child_values(*top_index);
                 for (group, child_index, children, nonces) in &groups {
-                    nonces[session_index].encode_level(&children[session_index], &mut nonce_path);
+                    nonces[session_index].encode_level(
+                        PathEncoding::Full,
+                        &children[session_index],
+                        &mut nonce_path,
+                    );
                     values = values.descend(group, &nonces[session_index], *child_index);
                 }
                 let context = SigningContext {

@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use nestsig_musig::{Contribution, GroupKey, KeySelector, PublicNonce, SecretKey, Taproot};
 use nestsig_node::ChildConfig;
 use nestsig_node::enrollment::{Enrollment, Enrollments};
@@ -11,10 +12,12 @@ use nestsig_node::parents::{MAX_LOSS_REPORT_RATE, ParentLimits};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticTree};
 use nestsig_wire::machine::{Action, Event, LinkId, PeerId, StateMachine};
 use nestsig_wire::outbox::MAX_DEFERRAL;
-use nestsig_wire::report::{create_blank_report, has_indistinguishable_slots, is_blank_report};
+use nestsig_wire::report::{
+    Reason, create_blank_report, has_indistinguishable_slots, is_blank_report, open_report,
+};
 use nestsig_wire::{
-    ChildRecord, Failure, NonceState, ParentRecord, RequestHeader, SignRequest, decode_frame,
-    encode_frame,
+    Announcement, Capabilities, ChildRecord, Failure, NonceState, ParentRecord, RequestHeader,
+    SignRequest, decode_frame, encode_frame,
 };
 
 const LINK: LinkId = LinkId(1);
@@ -30,9 +33,14 @@ struct Fixture {
 
 impl Fixture {
     fn start_group() -> Self {
+        Self::start_at_depth(1, [Capabilities(0); 2])
+    }
+
+    /// A child without `capabilities` sends no announcement.
+    fn start_at_depth(depth: usize, capabilities: [Capabilities; 2]) -> Self {
         let mut keys = [1, 2].map(|byte| SecretKey::from_bytes(&[byte; 32]).unwrap().public_key());
         keys.sort();
-        let tree = SyntheticTree::new("main", GroupKey::new(keys).unwrap().key(), 1).unwrap();
+        let tree = SyntheticTree::new("main", GroupKey::new(keys).unwrap().key(), depth).unwrap();
         let create_child = |key| ChildConfig {
             name: format!("{key}"),
             key,
@@ -67,8 +75,12 @@ impl Fixture {
             sent_to_first_child: Vec::new(),
         };
         fixture.deliver_event(Event::InboundOpened { link: LINK, peer_name: "parent".into() });
-        for (peer, key) in PEERS.into_iter().zip(keys) {
+        for ((peer, key), capabilities) in PEERS.into_iter().zip(keys).zip(capabilities) {
             fixture.deliver_event(Event::OutboundOpened { peer });
+            if capabilities != Capabilities(0) {
+                let announcement = Announcement { capabilities, replica_id: [peer.0 as u8; 16] };
+                fixture.send_child_record(peer, ChildRecord::Announcement(announcement));
+            }
             let hello = ChildRecord::Hello { key: key.to_bytes(), epoch: Default::default() };
             fixture.send_child_record(peer, hello);
         }
@@ -174,6 +186,77 @@ fn cancel_does_not_overtake_a_signing_request() {
         ),
         "{records:?}"
     );
+}
+
+/// Sends a group at depth 2 a Sign whose nonce path `encode_path` makes from the full and the compact one.
+/// Returns the fixture, and the nonce path that the first child received.
+fn forward_nonce_path(
+    capabilities: [Capabilities; 2],
+    encode_path: fn([Bytes; 2]) -> Bytes,
+) -> (Fixture, Option<Bytes>) {
+    let mut fixture = Fixture::start_at_depth(2, capabilities);
+    let nonce = SyntheticTree::create_counterparty().unwrap().nonce.to_uncompressed();
+    for peer in PEERS {
+        let digest = [peer.0 as u8; 32];
+        let reply = ChildRecord::Nonce { request_id: 0, nonce_id: [2; 16], nonce, digest };
+        fixture.send_child_record(peer, reply);
+    }
+    fixture.send_parent_records(vec![ParentRecord::Refill { count: 1, is_urgent: true }]);
+    let Some(ChildRecord::Nonce { nonce_id, nonce, digest, .. }) = fixture.sent_to_parent.pop()
+    else {
+        panic!("expected a nonce")
+    };
+    let parameters = SessionParameters {
+        contribution: Contribution {
+            nonce: PublicNonce::from_uncompressed(&nonce).unwrap(),
+            digest,
+        },
+        selector: KeySelector::default(),
+        message: "message".into(),
+    };
+    let mut context = fixture.tree.create_sessions(&[parameters]).unwrap().remove(0).context;
+    let compact_path = fixture.tree.compact_nonce_path(&context).unwrap();
+    context.nonce_path = encode_path([context.nonce_path, compact_path]);
+    let (timeout, tree_key) = (Duration::from_secs(2), fixture.tree.tree_key());
+    let header = RequestHeader { request_id: 1, timeout, attempt_id: [1; 16], tree_key };
+    fixture.send_parent_records(vec![ParentRecord::Sign(SignRequest {
+        header,
+        nonce_id,
+        context,
+    })]);
+    let nonce_path = fixture.sent_to_first_child.iter().find_map(|record| match record {
+        ParentRecord::Sign(request) => Some(request.context.nonce_path.clone()),
+        _ => None,
+    });
+    (fixture, nonce_path)
+}
+
+#[test]
+fn nonce_path_is_compact_only_if_every_child_accepts_that() {
+    let (compact, none) = (Capabilities::COMPACT_PATHS, Capabilities(0));
+    let (full_size, compact_size) = (3 * 128 + 8 * 32, 128 + 2 * 66 + 5 * 32);
+    for (capabilities, expected_size) in [
+        ([compact, compact], compact_size),
+        ([compact, none], full_size),
+        ([none, compact], full_size),
+    ] {
+        let from_full = forward_nonce_path(capabilities, |[full, _]| full).1.unwrap();
+        let from_compact = forward_nonce_path(capabilities, |[_, compact]| compact).1.unwrap();
+        assert_eq!((from_full.len(), from_full), (expected_size, from_compact), "{capabilities:?}");
+    }
+}
+
+#[test]
+fn compact_path_that_cannot_be_expanded_is_refused_without_asking_a_child() {
+    // No point has the x coordinate 0. The second level follows 128 bytes and two digest differences.
+    let (fixture, forwarded_path) = forward_nonce_path([Capabilities(0); 2], |[_, compact]| {
+        [&compact[..193], &[0; 32], &compact[225..]].concat().into()
+    });
+    let Some(ChildRecord::Failure { failure, .. }) = fixture.sent_to_parent.last() else {
+        panic!("expected a failure")
+    };
+    let finding = open_report(&SyntheticTree::get_audit_key(), &[1; 16], &failure.report);
+    assert_eq!((forwarded_path, finding), (None, (Vec::new(), Some(Reason::InvalidContext))));
 }
 
 #[test]

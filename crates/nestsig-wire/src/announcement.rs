@@ -36,12 +36,18 @@ impl Capabilities {
     pub const REPLICA_TAGS: Self = Self(1 << 33);
     /// [`ParentRecord::Check`](crate::ParentRecord::Check), `CheckSigning` and `Trace`.
     pub const CHECKS: Self = Self(1 << 35);
+    /// Nonce paths in [`PathEncoding::Compact`](nestsig_musig::PathEncoding::Compact).
+    pub const COMPACT_PATHS: Self = Self(1 << 40);
+    /// Sign records that omit what they share with the previous one in their frame.
+    pub const SIGN_DELTAS: Self = Self(1 << 41);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
     pub const SUPPORTED: Self = Self(
         Self::REPEAT.0
             | Self::HINTS.0
+            | Self::COMPACT_PATHS.0
+            | Self::SIGN_DELTAS.0
             | Self::ROOT_POINTS.0
             | Self::REPLICA_TAGS.0
             | Self::CHECKS.0,

@@ -2,6 +2,8 @@
 
 use bytes::{Bytes, BytesMut};
 
+use crate::DeltaBase;
+
 /// Why bytes are not a valid record.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages document the variants")]
@@ -22,7 +24,12 @@ pub trait Record: Sized {
     fn encode(&self, buffer: &mut BytesMut);
 
     /// Appends the encoding, except for a tail that already exists as shared bytes, and returns that.
-    fn encode_head(&self, buffer: &mut BytesMut) -> Option<&Bytes> {
+    /// With a `delta_base`, the encoding may depend on the earlier records of the frame.
+    fn encode_head(
+        &self,
+        buffer: &mut BytesMut,
+        _delta_base: Option<&mut DeltaBase>,
+    ) -> Option<&Bytes> {
         self.encode(buffer);
         None
     }
@@ -52,12 +59,13 @@ pub fn decode_frame<R: Record>(frame: Bytes) -> impl Iterator<Item = Result<R, D
 pub struct Reader {
     bytes: Bytes,
     offset: usize,
+    pub(crate) delta_base: DeltaBase,
 }
 
 impl Reader {
     /// Starts at the first byte of `bytes`.
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, offset: 0 }
+        Self { bytes, offset: 0, delta_base: DeltaBase::default() }
     }
 
     /// Returns whether every byte was consumed.
@@ -100,7 +108,18 @@ impl Reader {
 
     /// Reads a `u32` length of at most `limit`, then that many bytes without copying them.
     pub fn read_bytes(&mut self, field: &'static str, limit: usize) -> Result<Bytes, DecodeError> {
-        let actual = self.read_u32()? as usize;
+        let length = self.read_u32()?;
+        self.read_slice(field, limit, length)
+    }
+
+    /// Reads `length` bytes without copying them, unless that exceeds `limit`.
+    pub(crate) fn read_slice(
+        &mut self,
+        field: &'static str,
+        limit: usize,
+        length: u32,
+    ) -> Result<Bytes, DecodeError> {
+        let actual = length as usize;
         if actual > limit {
             return Err(DecodeError::TooLong { field, limit, actual });
         }

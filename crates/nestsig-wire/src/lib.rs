@@ -1,6 +1,6 @@
 //! The records that a parent and a child exchange. A frame is a concatenation of records.
 //!
-//! Layouts are fixed and big-endian. Protobuf's variable-length integers would make the size of a
+//! Integers are big-endian and have fixed sizes. Protobuf's variable-length integers would make the size of a
 //! child's record depend on its values, which promise 5 (`docs/security.md`) forbids.
 
 mod announcement;
@@ -13,6 +13,7 @@ mod parent;
 pub mod progress;
 pub mod report;
 pub mod reservation_id;
+mod sign_delta;
 pub mod timers;
 
 pub use announcement::{ANNOUNCEMENT_REQUEST_KEY, Announcement, Capabilities, ReplicaId};
@@ -20,6 +21,7 @@ pub use child::{ChildRecord, Failure, NonceState, NoticeKind};
 pub use codec::put_bytes;
 pub use codec::{DecodeError, Reader, Record, decode_frame, encode_frame};
 pub use parent::{ParentRecord, RequestHeader, SignRequest, SigningContext};
+pub use sign_delta::DeltaBase;
 
 /// A sender starts a new frame once the current one has this many bytes.
 pub const FRAME_SPLIT_BYTES: usize = 256 * 1024;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 
 use crate::machine::{Action, PeerId, StateMachine};
-use crate::{FRAME_SPLIT_BYTES, Record};
+use crate::{DeltaBase, FRAME_SPLIT_BYTES, Record};
 
 /// The longest time that a deferred record waits for a frame to share.
 pub const MAX_DEFERRAL: Duration = Duration::from_millis(10);
@@ -60,9 +60,16 @@ pub struct Outbox {
     /// A maximum of the recent lengths of `buffer`, which decays with each frame.
     peak_length: usize,
     flush_at: Option<Instant>,
+    uses_deltas: bool,
+    delta_base: DeltaBase,
 }
 
 impl Outbox {
+    /// Sets whether the peer has [`Capabilities::SIGN_DELTAS`](crate::Capabilities::SIGN_DELTAS).
+    pub fn set_delta_support(&mut self, uses_deltas: bool) {
+        self.uses_deltas = uses_deltas;
+    }
+
     /// Queues `record` for the next flush.
     pub fn push(&mut self, now: Instant, record: &impl Record) {
         self.append_record(now, record);
@@ -107,6 +114,7 @@ impl Outbox {
     }
 
     fn finish_frame(&mut self) -> SplicedFrame {
+        self.delta_base = DeltaBase::default();
         self.peak_length = self.buffer.len().max(self.peak_length - self.peak_length / 16);
         SplicedFrame {
             byte_count: self.buffer.len() + std::mem::take(&mut self.spliced_byte_count),
@@ -124,7 +132,8 @@ impl Outbox {
             // This reuses the memory of the previous frame, if that is sent. Growing would copy.
             self.buffer.reserve(self.peak_length + self.peak_length / 4);
         }
-        match record.encode_head(&mut self.buffer) {
+        match record.encode_head(&mut self.buffer, self.uses_deltas.then_some(&mut self.delta_base))
+        {
             Some(tail) if tail.len() >= MIN_SPLICE_BYTES => {
                 self.spliced_byte_count += tail.len();
                 self.splices.push((self.buffer.len(), tail.clone()));

@@ -5,13 +5,14 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_musig::{Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
 
+use crate::sign_delta::decode_sign_delta;
 use crate::{
-    AttemptId, DecodeError, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId, Reader,
-    Record, put_bytes,
+    AttemptId, DecodeError, DeltaBase, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId,
+    Reader, Record, put_bytes,
 };
 
 /// Above the longest nonce path of a tree with 256 signers and depth 8.
-const MAX_NONCE_PATH_BYTES: usize = 16 * 1024;
+pub(crate) const MAX_NONCE_PATH_BYTES: usize = 16 * 1024;
 
 /// A record from a parent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,7 +83,8 @@ pub struct SigningContext {
     pub message: Bytes,
     /// Client-supplied input for the signers' policies.
     pub policy_data: Bytes,
-    /// The summed nonce and child digests of each ancestor, top first.
+    /// The summed nonce and child digests of each ancestor, top first. It is compact only for a child
+    /// with [`Capabilities::COMPACT_PATHS`](crate::Capabilities::COMPACT_PATHS).
     pub nonce_path: Bytes,
     /// The final nonce `R` as `x || y`, only for a child with
     /// [`Capabilities::HINTS`](crate::Capabilities::HINTS). The child must not trust it.
@@ -105,6 +107,7 @@ const SIGN_WITH_ROOT_POINT: u8 = 11;
 const CHECK: u8 = 12;
 const CHECK_SIGNING: u8 = 13;
 const TRACE: u8 = 14;
+const SIGN_DELTA: u8 = 20;
 
 impl SignRequest {
     /// Appends the record up to the length of its nonce path.
@@ -193,12 +196,22 @@ impl Record for ParentRecord {
         }
     }
 
-    fn encode_head(&self, buffer: &mut BytesMut) -> Option<&Bytes> {
+    fn encode_head(
+        &self,
+        buffer: &mut BytesMut,
+        delta_base: Option<&mut DeltaBase>,
+    ) -> Option<&Bytes> {
         let Self::Sign(request) = self else {
             self.encode(buffer);
             return None;
         };
-        request.encode_head(buffer);
+        match delta_base {
+            Some(base) => {
+                buffer.put_u8(SIGN_DELTA);
+                base.encode_head(request, buffer);
+            }
+            None => request.encode_head(buffer),
+        }
         Some(&request.context.nonce_path)
     }
 
@@ -234,6 +247,7 @@ impl Record for ParentRecord {
                     },
                 })
             }
+            SIGN_DELTA => Self::Sign(decode_sign_delta(reader)?),
             QUERY => Self::Query {
                 request_id: reader.read_u64()?,
                 timeout: Record::decode(reader)?,

@@ -90,7 +90,8 @@ fn every_other_path_size_is_rejected() {
     let transcript = run_depth_four_session(14);
     let input = transcript.get_input(transcript.get_deepest_exchange());
     let (expected, bytes) = (input.nonce_path.len(), input.nonce_path.repeat(2));
-    for actual in (0..bytes.len()).filter(|&size| size != expected) {
+    let compact_size = PathEncoding::Compact.get_path_size(input.key_path);
+    for actual in (0..bytes.len()).filter(|&size| size != expected && size != compact_size) {
         let result = derive_values(SessionInput { nonce_path: &bytes[..actual], ..input });
         assert_eq!(result, Err(Error::NoncePathSize { expected, actual }));
     }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a panic in a fixture fails the test")]
 
 mod admission;
+mod compact_paths;
 mod hints;
 mod keys;
 mod libsecp256k1;

@@ -261,7 +261,11 @@ impl Group {
                 .unwrap(),
                 (Node::Group(group), NonceState::Group(group_nonce, children)) => {
                     let mut nonce_path = nonce_path.to_vec();
-                    group_nonce.encode_level(&children.contributions, &mut nonce_path);
+                    group_nonce.encode_level(
+                        PathEncoding::Full,
+                        &children.contributions,
+                        &mut nonce_path,
+                    );
                     let get_values = |index| values.descend(&group.key, group_nonce, index);
                     group.sign_children(children, &ancestors, &nonce_path, &get_values, transcript)
                 }

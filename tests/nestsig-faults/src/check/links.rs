@@ -97,15 +97,21 @@ impl NodeState {
         link: u64,
         mut frame: &[u8],
     ) -> Result<()> {
+        let mut delta_base = DeltaBase::default();
         while let Ok(record_type) = frame.try_get_u8() {
             let remaining_size = match record_type {
                 1 => frame.try_get_u32()? as usize * 33,
                 2 => 5,
                 3 => 62,
-                4 | 10 | 11 => {
-                    let hint_size = 64 * usize::from(record_type.saturating_sub(9));
-                    frame = frame.get(hint_size..).context("the hint is truncated")?;
-                    let (mut header, nonce_id) = read_sign_request(&mut frame)?;
+                4 | 10 | 11 | 20 => {
+                    let (request_id, nonce_id) = if record_type == 20 {
+                        delta_base.read_sign_delta(&mut frame)?
+                    } else {
+                        let hint_size = 64 * usize::from(record_type.saturating_sub(9));
+                        frame = frame.get(hint_size..).context("the hint is truncated")?;
+                        let (mut header, nonce_id) = read_sign_request(&mut frame)?;
+                        (header.get_u64(), nonce_id)
+                    };
                     self.traffic.sign_request_count += 1;
                     let is_first_use = process.unused_nonce_ids.remove(&nonce_id);
                     if is_first_use {
@@ -114,7 +120,7 @@ impl NodeState {
                     if is_first_use || process.taken_over_nonce_ids.contains(&nonce_id) {
                         process
                             .pending_requests
-                            .insert((link, header.get_u64()), (nonce_id, is_first_use));
+                            .insert((link, request_id), (nonce_id, is_first_use));
                     }
                     0
                 }
@@ -139,7 +145,7 @@ impl NodeState {
                     0
                 }
                 14 => 61,
-                _ => bail!("parent record type: expected 1 to 15, got {record_type}"),
+                _ => bail!("parent record type: expected 1 to 15 or 20, got {record_type}"),
             };
             take_bytes(&mut frame, remaining_size)?;
         }
@@ -217,18 +223,54 @@ impl NodeState {
 fn read_sign_request<'a>(frame: &mut &'a [u8]) -> Result<(&'a [u8], u128)> {
     let header = take_bytes(frame, 61)?;
     let nonce_id = frame.try_get_u128()?;
-    // The selector's channel, Merkle root and counterparty.
-    for (presence_tag, size) in [(1, 4), (2, 32), (1, 192)] {
-        if frame.try_get_u8()? == presence_tag {
-            take_bytes(frame, size)?;
-        }
-    }
+    skip_selector(frame)?;
     // The message, the policy data and the nonce path.
     for _ in 0..3 {
         let size = frame.try_get_u32()? as usize;
         take_bytes(frame, size)?;
     }
     Ok((header, nonce_id))
+}
+
+/// What a Sign delta takes from the previous one in its frame.
+#[derive(Default)]
+struct DeltaBase {
+    request_id: u64,
+    /// Of the message, the policy data and the nonce path together.
+    length: usize,
+}
+
+impl DeltaBase {
+    /// Returns the request ID and the nonce ID.
+    fn read_sign_delta(&mut self, frame: &mut &[u8]) -> Result<(u64, u128)> {
+        let flags = frame.try_get_u8()?;
+        let get_size = |flag: u8, size: usize| if flags & flag == 0 { 0 } else { size };
+        self.request_id = match flags & 1 {
+            0 => self.request_id.wrapping_add(frame.try_get_u8()?.into()),
+            _ => frame.try_get_u64()?,
+        };
+        take_bytes(frame, get_size(2, 33))?;
+        if flags & 4 != 0 {
+            let lengths = take_bytes(frame, 12)?.chunks(4);
+            self.length = lengths.map(|mut length| length.get_u32() as usize).sum();
+        }
+        // The hint, the root point, the timeout and the attempt ID.
+        take_bytes(frame, get_size(8, 64) + get_size(16, 64) + 20)?;
+        let nonce_id = frame.try_get_u128()?;
+        skip_selector(frame)?;
+        take_bytes(frame, self.length)?;
+        Ok((self.request_id, nonce_id))
+    }
+}
+
+/// Consumes the channel, the Merkle root and the counterparty.
+fn skip_selector(frame: &mut &[u8]) -> Result<()> {
+    for (presence_tag, size) in [(1, 4), (2, 32), (1, 192)] {
+        if frame.try_get_u8()? == presence_tag {
+            take_bytes(frame, size)?;
+        }
+    }
+    Ok(())
 }
 
 fn take_bytes<'a>(frame: &mut &'a [u8], size: usize) -> Result<&'a [u8]> {
