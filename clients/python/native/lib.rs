@@ -3,6 +3,7 @@
 //! No Rust thread ever calls into Python. Results wait as JSON until a Python thread takes them, so
 //! failover does not depend on the GIL, and the interpreter can exit at any time.
 
+mod channels;
 mod connection;
 mod fork;
 mod io_thread;
@@ -42,6 +43,8 @@ mod _native {
     use pyo3::prelude::*;
     use pyo3::types::PyDict;
 
+    #[pymodule_export]
+    use crate::channels::Channels;
     #[pymodule_export]
     use crate::connection::Connection;
     use crate::convert_error;

@@ -26,6 +26,7 @@ GENERATOR = bytes.fromhex("0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f
 
 class DevCluster:
     def __init__(self, cluster_path: Path) -> None:
+        self.directory = cluster_path.parent
         self.config = nestsig.Cluster.load(cluster_path)
         document = json.loads(cluster_path.read_text())
         self.http_url: str = document["coordinators"][0]["http_url"]

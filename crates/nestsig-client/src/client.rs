@@ -163,6 +163,17 @@ impl Client {
         self.credentials.reload(Some(tls))
     }
 
+    /// Returns a clone with another [`ClientOptions::timeout_ms`].
+    #[must_use]
+    pub fn with_timeout_ms(&self, timeout_ms: u32) -> Self {
+        Self { timeout_ms: Some(timeout_ms), ..self.clone() }
+    }
+
+    /// Returns [`ClientOptions::timeout_ms`].
+    pub fn get_timeout_ms(&self) -> Option<u32> {
+        self.timeout_ms
+    }
+
     /// Returns the cluster file's pins.
     pub fn get_pins(&self) -> Option<&TreePins> {
         self.pins.as_deref()

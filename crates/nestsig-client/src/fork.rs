@@ -24,7 +24,8 @@ pub fn prepare_fork() -> ForkGuard {
     ForkGuard { _verifications, _lookups }
 }
 
-/// Makes [`prepare_fork`] wait until the result is dropped.
-pub(crate) fn delay_fork() -> RwLockReadGuard<'static, ()> {
+/// Makes [`prepare_fork`] wait until the result is dropped. Hold it while a thread uses a library
+/// with process-wide locks.
+pub fn delay_fork() -> RwLockReadGuard<'static, ()> {
     VERIFICATION_LOCK.read().unwrap_or_else(PoisonError::into_inner)
 }

@@ -41,7 +41,7 @@ pub use cluster::{
     ClientTls, ClusterFile, ClusterFileError, CoordinatorUrls, Process, Role, TlsKeyHash,
 };
 pub use connection::parse_target;
-pub use fork::{ForkGuard, prepare_fork};
+pub use fork::{ForkGuard, delay_fork, prepare_fork};
 pub use nestsig_proto::v1::call::Request;
 pub use nestsig_proto::v1::reply::Response;
 pub use nestsig_proto::v1::{

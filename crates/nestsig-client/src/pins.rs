@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use nestsig_musig::{GroupKey, KeySelector, PublicKey};
+use nestsig_musig::{Counterparty, GroupKey, KeySelector, PublicKey, PublicNonce};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{Bytes, Error, ErrorCode, FundingKey, Key, Taproot};
@@ -116,6 +116,23 @@ impl TreePins {
     pub fn derive_funding_key(&self, tree: &str, channel: u32) -> Result<FundingKey, Error> {
         let key = self.get_top_node(tree)?.derive_funding_key(channel).map_err(reject_request)?;
         Ok(FundingKey { funding_key: Bytes::copy_from_slice(&key.to_bytes()) })
+    }
+
+    /// Derives the BIP-86 output key of the 2-of-2 of `channel` with `counterparty_key`, offline.
+    pub fn derive_output_key(
+        &self,
+        tree: &str,
+        channel: u32,
+        counterparty_key: &[u8; 33],
+    ) -> Result<Key, Error> {
+        let reject_key = |error| reject_request(format!("counterparty_key: {error}"));
+        let key = PublicKey::from_bytes(counterparty_key).map_err(reject_key)?;
+        // The selector requires a nonce, on which the key does not depend.
+        let nonce =
+            PublicNonce::from_bytes(&std::array::from_fn(|index| counterparty_key[index % 33]));
+        let mut selector = parse_selector(Some(channel), &Some(Taproot::BIP86))?;
+        selector.counterparty = Some(Counterparty { key, nonce: nonce.map_err(reject_key)? });
+        Ok(encode_key(self.get_top_node(tree)?.derive_key(&selector).map_err(reject_key)?))
     }
 }
 

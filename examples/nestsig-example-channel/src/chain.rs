@@ -1,6 +1,6 @@
 //! Transactions with one Taproot input, and their verification by Bitcoin Core's interpreter.
 
-use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Result, anyhow, ensure};
 use bitcoin::absolute::LockTime;
@@ -59,7 +59,7 @@ impl Spend {
         Ok(Utxo { outpoint, output: output.clone() })
     }
 
-    fn run_interpreter(&self, witness: &[Vec<u8>]) -> Result<()> {
+    pub(crate) fn run_interpreter(&self, witness: &[Vec<u8>]) -> Result<()> {
         let mut transaction = self.transaction.clone();
         transaction.input[0].witness = Witness::from_slice(witness);
         let TxOut { script_pubkey, value } = &self.spent_output;
@@ -90,7 +90,7 @@ pub(crate) fn create_taproot_output(output_key: &[u8], value: Amount) -> Result<
 /// Validates scripts as a Bitcoin node would. It has no blocks, so time locks do not elapse.
 #[derive(Default)]
 pub(crate) struct Chain {
-    verified_count: Cell<usize>,
+    verified_count: AtomicUsize,
 }
 
 impl Chain {
@@ -109,11 +109,11 @@ impl Chain {
         witness[0][63] ^= 1;
         ensure!(spend.run_interpreter(&witness).is_err(), "{txid} is valid with another signature");
 
-        self.verified_count.update(|count| count + 1);
+        self.verified_count.fetch_add(1, Ordering::Relaxed);
         Ok(txid)
     }
 
     pub(crate) fn get_verified_count(&self) -> usize {
-        self.verified_count.get()
+        self.verified_count.load(Ordering::Relaxed)
     }
 }

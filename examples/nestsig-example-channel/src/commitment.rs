@@ -116,7 +116,7 @@ mod tests {
     fn commitment_matches_bolt_taproot() {
         // Read at compile time, so that Cargo rebuilds the test when the variable changes.
         let directory = option_env!("NESTSIG_VECTORS_DIR").unwrap_or_default();
-        let path = Path::new(&directory).join("bolt-taproot/test-vectors.json");
+        let path = Path::new(&directory).join("bolt-taproot-merged/test-vectors.json");
         let vectors: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
         let get_text = |pointer: &str| vectors.pointer(pointer).unwrap().as_str().unwrap();
         let parse_key = |name: &str| {
@@ -126,7 +126,7 @@ mod tests {
         let expected: Transaction =
             deserialize_hex(get_text("/transactions/0/expected_commitment_tx_hex")).unwrap();
 
-        let output_key = Vec::from_hex(get_text("/scripts/funding/combined_key")).unwrap();
+        let output_key = Vec::from_hex(get_text("/scripts/funding/funding_key")).unwrap();
         let funding = Utxo {
             outpoint: expected.input[0].previous_output,
             output: create_taproot_output(&output_key, Amount::from_sat(10_000_000)).unwrap(),

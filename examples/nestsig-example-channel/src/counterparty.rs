@@ -99,6 +99,12 @@ impl Counterparty {
         Ok(SignedPart { public_nonce, partial_signature, session, tree_nonce, message })
     }
 
+    /// BIP-340 `Verify` under the key of the funding output.
+    pub fn verify_signature(&self, signature: [u8; 64], message: [u8; 32]) -> Result<()> {
+        let signature = secp256k1::schnorr::Signature::from_byte_array(signature);
+        Ok(secp256k1::schnorr::verify(&signature, &message, &self.key_aggregation.agg_pk())?)
+    }
+
     /// BIP-327 `PartialSigVerify` of the tree's part, then `PartialSigAgg` and BIP-340 `Verify`.
     pub fn complete_signature(&self, own_part: &SignedPart, tree_part: &[u8]) -> Result<[u8; 64]> {
         let SignedPart { session, tree_nonce, message, partial_signature, .. } = own_part;

@@ -3,6 +3,15 @@
 import pkgutil
 
 from ._async_client import AsyncClient
+from ._channel_models import (
+    AcceptedCommitment,
+    FundingId,
+    LocalNonces,
+    NewFunding,
+    SigningRequest,
+    SigningResult,
+)
+from ._channels import AsyncChannelSigner, ChannelSigner
 from ._cluster import Cluster
 from ._errors import (
     ConflictError,
@@ -10,11 +19,13 @@ from ._errors import (
     ExpiredError,
     FailedError,
     InvalidRequestError,
+    InvalidSignatureError,
     NestsigError,
     NonceLostError,
     NotFoundError,
     OutcomeUnknownError,
     OverloadedError,
+    ReconnectRequiredError,
     RejectedError,
     UnauthorizedError,
 )
@@ -39,8 +50,11 @@ from ._watcher import AsyncNonceWatcher, NonceWatcher
 register_fork_hooks()
 
 __all__ = [
+    "AcceptedCommitment",
+    "AsyncChannelSigner",
     "AsyncClient",
     "AsyncNonceWatcher",
+    "ChannelSigner",
     "ChildStatus",
     "Client",
     "Cluster",
@@ -50,9 +64,13 @@ __all__ = [
     "ErasedError",
     "ExpiredError",
     "FailedError",
+    "FundingId",
     "InvalidRequestError",
+    "InvalidSignatureError",
     "Key",
+    "LocalNonces",
     "NestsigError",
+    "NewFunding",
     "NonceLostError",
     "NonceState",
     "NonceStatus",
@@ -60,10 +78,13 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "OverloadedError",
+    "ReconnectRequiredError",
     "RejectedError",
     "ReplicaStatus",
     "Reservation",
     "Session",
+    "SigningRequest",
+    "SigningResult",
     "Taproot",
     "TreeStatus",
     "UnauthorizedError",

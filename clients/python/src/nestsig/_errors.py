@@ -80,6 +80,18 @@ class OverloadedError(RejectedError):
     code = "overloaded"
 
 
+class InvalidSignatureError(NestsigError):
+    """From `ChannelSigner`: the peer's partial signature is invalid. Fail the channel."""
+
+    code = "invalid_signature"
+
+
+class ReconnectRequiredError(NestsigError):
+    """From `ChannelSigner`: the announced nonce cannot sign. Reconnect to the peer."""
+
+    code = "reconnect_required"
+
+
 ERROR_TYPES = {
     error_type.code: error_type
     for error_type in (
@@ -92,6 +104,8 @@ ERROR_TYPES = {
         InvalidRequestError,
         UnauthorizedError,
         OverloadedError,
+        InvalidSignatureError,
+        ReconnectRequiredError,
     )
 }
 

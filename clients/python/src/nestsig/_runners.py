@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import itertools
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
 from . import _native
-from ._errors import InvalidRequestError, parse_result
+from ._errors import InvalidRequestError, OutcomeUnknownError, parse_result
 from ._models import Json
 
 T = TypeVar("T")
@@ -69,6 +69,23 @@ def start_task(starter: TaskStarter, tag: int | None) -> _native.Task:
         return starter(tag)
     except _native.RangeError as error:
         raise InvalidRequestError(str(error)) from None
+
+
+@contextlib.contextmanager
+def prepare_wait(starter: TaskStarter) -> Iterator[TaskStarter]:
+    """Yield the starter of a wait for lost nonces, and cancel that wait on exit."""
+
+    def start_wait(tag: int | None) -> _native.Task:
+        task = starter(tag)
+        cleanup.callback(task.cancel)
+        return task
+
+    with contextlib.ExitStack() as cleanup:
+        try:
+            yield start_wait
+        except OutcomeUnknownError:
+            # The watcher retries every other unknown outcome.
+            raise RuntimeError("the client is closed") from None
 
 
 def run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:

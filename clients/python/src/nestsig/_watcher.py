@@ -1,15 +1,13 @@
 """Finds the reservations that a restart invalidated."""
 
-import contextlib
 import time
-from collections.abc import Iterator
 from functools import partial
 
 from . import _native
 from ._async_client import DEFAULT_TIMEOUT_MS, AsyncClient
-from ._errors import OutcomeUnknownError, parse_result
+from ._errors import parse_result
 from ._models import Reservation, parse_reservation
-from ._runners import TaskStarter, run_blocking
+from ._runners import prepare_wait, run_blocking
 from ._sync_client import Client
 
 
@@ -38,22 +36,6 @@ class BaseWatcher:
         starter = partial(self._watcher.start_reservation, {"tree": self._tree, **fields})
         return parse_reservation(await self._runner.run_task(starter))
 
-    @contextlib.contextmanager
-    def _prepare_wait(self) -> Iterator[TaskStarter]:
-        """Yield the starter of a wait for losses, and cancel that wait on exit."""
-
-        def start_wait(tag: int | None) -> _native.Task:
-            task = self._watcher.start_wait(tag)
-            cleanup.callback(task.cancel)
-            return task
-
-        with contextlib.ExitStack() as cleanup:
-            try:
-                yield start_wait
-            except OutcomeUnknownError:
-                # The watcher retries every other unknown outcome.
-                raise RuntimeError("the client is closed") from None
-
 
 class AsyncNonceWatcher(BaseWatcher):
     """Queries each tracked reservation once, and whenever any coordinator's nonce epoch changes.
@@ -74,7 +56,7 @@ class AsyncNonceWatcher(BaseWatcher):
         Cancelling the call loses no result.
         """
         while (result := self._watcher.take_result()) is None:
-            with self._prepare_wait() as starter:
+            with prepare_wait(self._watcher.start_wait) as starter:
                 await self._runner.run_task(starter)
         return list(parse_result(result))
 
@@ -98,7 +80,7 @@ class NonceWatcher(BaseWatcher):
         started_at = time.monotonic()
         while (result := self._watcher.take_result()) is None:
             remaining_s = None if timeout_s is None else timeout_s - (time.monotonic() - started_at)
-            with self._prepare_wait() as starter:
+            with prepare_wait(self._watcher.start_wait) as starter:
                 if (completion := starter(None).take_result(remaining_s)) is None:
                     return []
                 parse_result(completion)

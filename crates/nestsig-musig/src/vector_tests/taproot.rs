@@ -73,7 +73,7 @@ fn output_keys_match_bip341() {
 #[test_with::env(NESTSIG_VECTORS_DIR)]
 #[test]
 fn outer_level_matches_bolt_taproot() {
-    let file = read_json("bolt-taproot/test-vectors.json");
+    let file = read_json("bolt-taproot-merged/test-vectors.json");
     let signers = ["local", "remote"].map(|side| {
         let bytes = decode_array(&file["params"]["keys"][format!("{side}_funding_privkey")]);
         (side, SecretKey::from_bytes(&bytes).unwrap())
@@ -84,7 +84,7 @@ fn outer_level_matches_bolt_taproot() {
     let output_key = derive_keys(&[(&group_key, &selector)]).remove(0).unwrap();
     assert_eq!(
         output_key.public_key().to_x_only_bytes(),
-        decode_array(&file["scripts"]["funding"]["combined_key"])
+        decode_array(&file["scripts"]["funding"]["funding_key"])
     );
 
     for (case, sighash) in zip(get_cases(&file, "transactions", 3), COMMITMENT_SIGHASHES) {

@@ -80,7 +80,8 @@ async fn scure_btc_signer_signs_in_every_parity_combination() {
 #[tokio::test]
 async fn example_channel_opens_updates_reconnects_and_force_closes() {
     let summary = nestsig_example_channel::run_example(BINARY.as_ref()).await.unwrap();
-    // Two commitments for each of 101 states, the funding transaction, the close and the sweep.
-    assert_eq!(summary.verified_count, 2 * 101 + 3);
-    assert!(summary.reconnection_count >= 1);
+    // Two commitments for each of 100 updates. The funding and the splice, each with the peer's first
+    // commitment. The close and the sweep. The peer's commitment again after each reconnection, at most.
+    let repeat_count = summary.verified_count.checked_sub(2 * 100 + 2 * 2 + 2).unwrap();
+    assert!((1..=summary.reconnection_count).contains(&repeat_count), "{summary:?}");
 }

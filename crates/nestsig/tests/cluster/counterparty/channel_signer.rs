@@ -1,0 +1,187 @@
+//! What `ChannelSigner` refuses, and how it handles lost nonces and outages.
+
+use std::time::Duration;
+
+use nestsig_channel::{
+    ChannelSigner, Error, FundingId, NewFunding, PartialSignature, PublicNonce, SignerOptions,
+    SigningRequest, SqliteStorage,
+};
+use nestsig_client::{Client, ClientOptions};
+use nestsig_example_channel::counterparty::Counterparty;
+use nestsig_harness::Cluster;
+
+use super::fixture::{TREE, start_channel_cluster};
+
+async fn recover_signer(
+    cluster: &Cluster,
+    client: &Client,
+    options: SignerOptions,
+) -> Result<ChannelSigner, Error> {
+    let storage = SqliteStorage::open(cluster.directory().join("channels.db")).unwrap();
+    ChannelSigner::recover(client.clone(), storage, options).await
+}
+
+struct Peer {
+    id: FundingId,
+    counterparty: Counterparty,
+}
+
+impl Peer {
+    async fn join_funding(signer: &ChannelSigner, new: &NewFunding) -> Self {
+        let counterparty = Counterparty::generate(&new.funding_key, None).unwrap();
+        signer.set_counterparty_key(new.id, counterparty.get_funding_key()).await.unwrap();
+        Self { id: new.id, counterparty }
+    }
+
+    /// Returns the peer of a new channel, and our nonce for commitment 1.
+    async fn open_channel(signer: &ChannelSigner) -> (Self, PublicNonce) {
+        let new = signer.open().await.unwrap();
+        let peer = Self::join_funding(signer, &new).await;
+        let accepted = signer.accept_local_commitment(0, peer.sign_commitment(0, new.nonce)).await;
+        (peer, signer.revoke(&accepted.unwrap()).await.unwrap()[0].next_nonce)
+    }
+
+    /// The signature hash of commitment `number` is that byte, repeated.
+    fn sign_commitment(&self, number: u8, nonce: PublicNonce) -> Vec<SigningRequest> {
+        let own_nonce = self.counterparty.generate_nonce();
+        let part = self.counterparty.sign_message(own_nonce, &nonce.0, [number; 32]).unwrap();
+        let request = SigningRequest::new(self.id, [number; 32], PublicNonce(part.public_nonce));
+        vec![request.with_counterparty_signature(PartialSignature(part.partial_signature))]
+    }
+
+    async fn has_signature(&self, signer: &ChannelSigner, number: u8) -> bool {
+        let signature = signer.get_commitment_signature(self.id, [number; 32]).await;
+        signature
+            .map(|signature| self.counterparty.verify_signature(signature, [number; 32]).unwrap())
+            .is_ok()
+    }
+}
+
+#[track_caller]
+fn assert_invalid_call<T>(result: Result<T, Error>, expected: &str) {
+    match result.err() {
+        Some(Error::InvalidCall(message)) => assert!(message.contains(expected), "{message}"),
+        error => panic!("expected an invalid call with {expected:?}, got {error:?}"),
+    }
+}
+
+#[tokio::test]
+async fn invalid_and_misordered_calls_are_refused_and_lose_nothing() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let options = SignerOptions { key_indexes: 5..7, ..SignerOptions::new(TREE) };
+    let signer = recover_signer(&cluster, &client, options).await.unwrap();
+    let (peer, nonce) = Peer::open_channel(&signer).await;
+    let (id, valid) = (peer.id, peer.sign_commitment(1, nonce));
+    assert_eq!(id.channel, 5);
+
+    assert_invalid_call(signer.reestablish(1, vec![id]).await, "no signature for commitment 1");
+    assert_invalid_call(
+        signer.get_accepted_commitment(5, 1).await,
+        "no signature for commitment 1",
+    );
+    assert_invalid_call(
+        signer.accept_local_commitment(2, valid.clone()).await,
+        "expected commitment 1",
+    );
+    assert_invalid_call(
+        signer.accept_local_commitment(0, valid.clone()).await,
+        "expected commitment 1",
+    );
+    assert_invalid_call(signer.accept_local_commitment(1, vec![]).await, "expected at least 1");
+    assert_invalid_call(signer.set_counterparty_key(id, [2; 33]).await, "counterparty_key");
+    let request = SigningRequest { policy_data: vec![0; 4_097], ..valid[0].clone() };
+    assert_invalid_call(signer.accept_local_commitment(1, vec![request]).await, "policy_data");
+    let request = valid[0].clone().with_counterparty_signature(PartialSignature([1; 32]));
+    let result = signer.accept_local_commitment(1, vec![request]).await;
+    assert!(matches!(result, Err(Error::InvalidSignature)), "{result:?}");
+
+    // A splice is funded only after its commitment, and then every commitment needs both outputs.
+    let new = signer.splice(5).await.unwrap();
+    let splice = Peer::join_funding(&signer, &new).await;
+    let input = peer.sign_commitment(9, signer.reserve_spend_nonce(id).await.unwrap()).remove(0);
+    assert_invalid_call(
+        signer.sign_splice_input(new.id, input.clone()).await,
+        "before it is funded",
+    );
+    assert_invalid_call(signer.retain_fundings(vec![new.id]).await, "whose transaction is signed");
+    drop(signer.accept_local_commitment(0, splice.sign_commitment(0, new.nonce)).await.unwrap());
+    signer.sign_splice_input(new.id, input).await.unwrap();
+    assert_invalid_call(
+        signer.accept_local_commitment(1, valid.clone()).await,
+        "2 funding transactions",
+    );
+    assert_invalid_call(signer.open().await, "all of 5..7 are used");
+
+    let requests = [valid, splice.sign_commitment(1, new.next_nonce.unwrap())].concat();
+    let accepted = signer.accept_local_commitment(1, requests).await.unwrap();
+    assert!(peer.has_signature(&signer, 0).await && splice.has_signature(&signer, 0).await);
+    let nonces = signer.revoke(&accepted).await.unwrap();
+    assert!(!peer.has_signature(&signer, 0).await && !splice.has_signature(&signer, 0).await);
+    assert_invalid_call(signer.reestablish(0, vec![id]).await, "is revoked");
+    assert_eq!(signer.reestablish(1, vec![id, new.id]).await.unwrap(), nonces);
+    assert!(peer.has_signature(&signer, 1).await && splice.has_signature(&signer, 1).await);
+
+    drop(signer);
+    let result = recover_signer(&cluster, &client, SignerOptions::new("other")).await;
+    assert_invalid_call(result, "see `nestsig pin`");
+    let mut file = cluster.file().clone();
+    let keys = [peer, splice].map(|peer| peer.counterparty.get_funding_key());
+    file.trees.as_mut().unwrap().insert_tree(TREE, keys);
+    let result =
+        recover_signer(&cluster, &Client::connect(&file).await.unwrap(), SignerOptions::new(TREE))
+            .await;
+    assert_invalid_call(result, "another tree's key");
+}
+
+#[tokio::test]
+async fn lost_nonces_are_reported_and_replaced() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let signer = recover_signer(&cluster, &client, SignerOptions::new(TREE)).await.unwrap();
+    let (recovered_peer, _) = Peer::open_channel(&signer).await;
+    drop(signer);
+    let signer = recover_signer(&cluster, &client, SignerOptions::new(TREE)).await.unwrap();
+    let (peer, lost_nonce) = Peer::open_channel(&signer).await;
+
+    cluster.restart_process("bob", 0).await.unwrap();
+    let mut channels = Vec::new();
+    while channels.len() < 2 {
+        channels.extend(signer.wait_for_lost_nonces().await.unwrap());
+    }
+    channels.sort_unstable();
+    assert_eq!(channels, [recovered_peer.id.channel, peer.id.channel]);
+
+    for _ in 0..2 {
+        let result = signer.accept_local_commitment(1, peer.sign_commitment(1, lost_nonce)).await;
+        assert!(matches!(result, Err(Error::ReconnectRequired(_))), "{result:?}");
+    }
+    for peer in [recovered_peer, peer] {
+        assert!(peer.has_signature(&signer, 0).await);
+        let nonce = signer.reestablish(0, vec![peer.id]).await.unwrap()[0].next_nonce;
+        drop(signer.accept_local_commitment(1, peer.sign_commitment(1, nonce)).await.unwrap());
+        assert!(peer.has_signature(&signer, 1).await);
+    }
+}
+
+#[tokio::test]
+async fn commitment_that_timed_out_is_accepted_later_with_the_same_nonce() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let signer = recover_signer(&cluster, &client, SignerOptions::new(TREE)).await.unwrap();
+    let (peer, nonce) = Peer::open_channel(&signer).await;
+    let requests = peer.sign_commitment(1, nonce);
+    drop(signer);
+
+    let options = ClientOptions { timeout_ms: Some(300), ..ClientOptions::default() };
+    let short_client = Client::connect_with_options(cluster.file(), &options).await.unwrap();
+    let options = SignerOptions { retry_timeout: Duration::ZERO, ..SignerOptions::new(TREE) };
+    let signer = recover_signer(&cluster, &short_client, options).await.unwrap();
+    cluster.pause_process("bob", 0).await.unwrap();
+    let result = signer.accept_local_commitment(1, requests.clone()).await;
+    cluster.resume_process("bob", 0).unwrap();
+    assert!(matches!(result, Err(Error::Service(_))), "{result:?}");
+    assert_invalid_call(signer.get_accepted_commitment(peer.id.channel, 1).await, "no signature");
+    drop(signer);
+
+    let signer = recover_signer(&cluster, &client, SignerOptions::new(TREE)).await.unwrap();
+    signer.revoke(&signer.accept_local_commitment(1, requests).await.unwrap()).await.unwrap();
+    assert!(peer.has_signature(&signer, 1).await && !peer.has_signature(&signer, 0).await);
+}
