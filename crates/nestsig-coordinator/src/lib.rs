@@ -10,6 +10,7 @@ mod config;
 mod connectivity;
 mod durability;
 mod peers;
+mod phase_times;
 pub mod reservation;
 mod scheduler;
 mod session;
@@ -456,7 +457,7 @@ impl Coordinator {
     }
 
     fn run_task(&mut self, now: Instant, id: TaskId, event: TaskEvent) {
-        let Some(task) = self.tasks.get_task_mut(id) else {
+        let Some(task) = self.tasks.get_recipient(now, id, &event) else {
             if let TaskEvent::Granted(nonces, _) | TaskEvent::Prepared(_, nonces) = event {
                 self.dispatcher.execute_command(now, id, TreeCommand::ReturnNonces(nonces));
             }

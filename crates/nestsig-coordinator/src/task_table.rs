@@ -15,8 +15,9 @@ use slab::Slab;
 
 use crate::blame::{LeaderState, RoundWait};
 use crate::durability::RequestIndex;
+use crate::phase_times::{PhaseClock, PhaseTimes, SAMPLING_INTERVAL};
 use crate::session::attempt::SessionRequest;
-use crate::task::Task;
+use crate::task::{Event, Task};
 use crate::timer_batches::TimerBatches;
 
 /// A call may expire this much before its deadline, so that the calls of a batch share a timer.
@@ -72,6 +73,7 @@ struct Entry {
     is_result_withheld: bool,
     /// Whether it queries a reservation whose record may be lost. A watcher takes `expired` for a regular end.
     may_query_lost_record: bool,
+    phase_clock: Option<Box<PhaseClock>>,
 }
 
 impl Entry {
@@ -114,6 +116,7 @@ pub(crate) struct TaskTable {
     pub(crate) memory: MemoryBudget,
     call_count: usize,
     answer_counts: BTreeMap<&'static str, u64>,
+    phase_times: PhaseTimes,
 }
 
 impl TaskTable {
@@ -148,6 +151,10 @@ impl TaskTable {
         self.deadlines.insert_timer(call.deadline, DEADLINE_TOLERANCE, id);
         self.call_count += 1;
         let (call, culprits, attempt_ids) = (Some(call), Vec::new(), Vec::new());
+        let phase_clock = (self.entries.insertion_count.is_multiple_of(SAMPLING_INTERVAL))
+            .then(|| task.get_session_request().filter(|request| request.call.nonce_id.is_none()))
+            .flatten()
+            .map(|request| Box::new(PhaseClock::new(request.origin.opened_at)));
         let entry = Entry {
             task,
             call,
@@ -158,6 +165,7 @@ impl TaskTable {
             ask_index,
             is_result_withheld: false,
             may_query_lost_record: false,
+            phase_clock,
         };
         self.entries.slab.insert((id, entry));
         (id, matches!(role, Role::Follower(_)))
@@ -184,8 +192,16 @@ impl TaskTable {
         }
     }
 
-    pub(crate) fn get_task_mut(&mut self, id: TaskId) -> Option<&mut Box<dyn Task>> {
-        self.entries.get_mut(id).map(|entry| &mut entry.task)
+    /// Returns the task `id`, which must then handle `event`.
+    pub(crate) fn get_recipient(
+        &mut self,
+        now: Instant,
+        id: TaskId,
+        event: &Event,
+    ) -> Option<&mut Box<dyn Task>> {
+        let entry = self.entries.get_mut(id)?;
+        entry.phase_clock.iter_mut().for_each(|clock| clock.record_event(now, event));
+        Some(&mut entry.task)
     }
 
     /// Removes a task, answers its call with `result`, and returns the followers that must now start: all
@@ -197,6 +213,7 @@ impl TaskTable {
     ) -> VecDeque<TaskId> {
         let Some(index) = self.entries.find_index(id) else { return VecDeque::new() };
         let (_, mut entry) = self.entries.slab.remove(index);
+        entry.phase_clock.iter().for_each(|clock| self.phase_times.add_session(clock));
         let is_recorded = result.as_ref().err().is_none_or(|error| {
             matches!(error.code, ErrorCode::Failed | ErrorCode::NonceLost | ErrorCode::Erased)
         });
@@ -359,6 +376,7 @@ impl TaskTable {
             "Calls that await their answers.",
             self.call_count as f64,
         ));
+        self.phase_times.collect_metrics(metrics);
         metrics.extend(self.answer_counts.iter().map(|(code, count)| {
             Metric::new("answers_total", "Answers to clients.", *count as f64)
                 .with_label("code", code)

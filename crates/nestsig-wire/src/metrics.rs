@@ -3,6 +3,12 @@
 use prometheus::core::Metric as _;
 use prometheus::{HistogramOpts, proto};
 
+/// Upper bounds from 2 ms to 2 s, close enough to interpolate a percentile.
+pub const LATENCY_BOUNDS_SECONDS: [f64; 21] = [
+    0.002, 0.003, 0.004, 0.006, 0.008, 0.011, 0.016, 0.023, 0.032, 0.045, 0.064, 0.09, 0.128, 0.18,
+    0.25, 0.36, 0.5, 0.72, 1.0, 1.4, 2.0,
+];
+
 /// One sample of a metric.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Metric {
