@@ -49,6 +49,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [job-scheduling](job-scheduling.md) | Arithmetic on the I/O thread, on workers or at idle priority |
 | [client-interfaces](client-interfaces.md) | The cost of each client interface |
 | [multi-machine](multi-machine.md) | Bottlenecks and faults on separate machines |
+| [where-the-time-goes](where-the-time-goes.md) | The phases, the shares and the limits of the main job on 60 machines |
 
 ## Availability and storage
 

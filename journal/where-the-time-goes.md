@@ -1,0 +1,137 @@
+# Where the time goes
+
+## Question
+
+On 60 machines with 218 cores, what keeps `large.toml` with slow leaves from 100,000 sessions/s, and from a p99 of 100 ms at 40,000/s: arithmetic, the
+network, the store or the choice of replicas? One machine cannot tell, because its 32 cores saturate below 27,000/s and its links are loopback. The targets name this size.
+
+## Answer
+
+The code is `20c0f02e` with two more metrics, `nestsig_sampled_phase_seconds_total` and `nestsig_child_reply_seconds`.
+
+**The machines mostly wait, so the coordination has to change.** The highest rate with every session signed was 60,000/s, a quarter of the hardware's limit of about 230,000/s.
+No run met a p99 of 100 ms, not even at 4,000/s. At 40,000/s, p50 is 8.5 times the least latency, and half of the groups' and signers' cores are idle.
+
+1. **Overload collapses the throughput.** Of 100,000/s offered, three runs signed 50,000, 18,000 and 20,000/s, with groups and signers up to 79% idle. The client repeats a rejected call
+   with its remaining timeout, which shortens every call's horizon to 200 ms. The tree's tail is longer than that, so the windows fell from 11,000 calls to as few as 5.
+   With `MIN_SHARED_HORIZON` at 1 s, the alternating runs signed 72,000, 64,000 and 72,000/s.
+2. **The tree is two thirds of a typical session, and 85% of the slowest,** at 40,000/s. Each of its four levels waits for the last child, so the medians of the replies below `regions`
+   grow from 12 to 27 to 54 ms on the way up, over links of 3 to 4 ms.
+3. **The last machines are slower, not busier.** The last signer host replies 2 to 5 times later than the median one. It loses 30 to 50% of its time to steal, and still gets
+   70% or more of a median host's work. The slow leaves do not matter: without them, p50 and p99 at 40,000/s were 171 and 717 ms, just after 175 and 615 ms with them.
+4. **Recording takes 20 to 26 ms up to 40,000/s,** against a floor of 4.4 ms for two round trips and a sync. A commit takes 2.6 ms at the median and 22 ms at p99, also at 4,000/s.
+5. **Bytes cost processor time before they exhaust the network.** The median group host sends a quarter of its limit at 60,000/s, but the tunnels take nearly as much of its cores as nestsig's user time.
+6. **Cancellations outlast their load.** Channel updates at 40,000 sessions/s signed 14,000/s, in up to 16 s, and hundreds of links timed out. After the load, 11 of the 22 group hosts still spent
+   0.4 to 1 core in `CancellationQueue::push_cancellation`. On the other set of machines, one group's I/O thread was still 93% busy over a minute later.
+
+At 72,000/s the busiest coordinator's I/O thread ran 90% of the time, and the median group's pools were empty 18% of the time. Those are the next limits.
+
+## Table
+
+A column has the slow leaves' [model](../docs/performance.md) and the offered sessions/s. Channel updates have delayed replies. A *spread* is the median, the 90th percentile and the
+last of the hosts, processes or seconds. ∞ stands for a session that was not signed in time.
+
+| Times in ms | Delayed 4,000 | Delayed 40,000 | Delayed 60,000 | Delayed 100,000 | Held 40,000 | Channels 20,000 |
+|---|---|---|---|---|---|---|
+| Sessions; seconds | 239,427; 60 | 1,001,116; 25 | 1,200,894; 20 | 2,000,819; 20 | 800,204; 20 | 521,894; 26 |
+| Signed and verified per second | 3,990 | 40,045 | 60,045 | 50,302 | 39,756 | 20,073 |
+| Not signed within 2 s, % | 0 | 0 | 0 | 50 | 0.64 | 0 |
+| All sessions: p50, p90, p99, maximum | 64 / 97 / 149 / 319 | 123 / 234 / 448 / 877 | 267 / 628 / 914 / 1,274 | 1,760 / ∞ / ∞ / ∞ | 358 / 824 / 1,348 / ∞ | 500 / 902 / 1,316 / 1,985 |
+| Signed: p50, p90, p99, maximum | 64 / 97 / 149 / 319 | 123 / 234 / 448 / 877 | 267 / 628 / 914 / 1,274 | 309 / 793 / 1,524 / 2,024 | 356 / 809 / 1,253 / 1,787 | 500 / 902 / 1,316 / 1,985 |
+| p99 of a second (spread) | 124 / 160 / 276 | 317 / 531 / 657 | 667 / 1,014 / 1,157 | ∞ / ∞ / ∞ | 840 / 1,368 / ∞ | 1,081 / 1,472 / 1,590 |
+| Attempts per session | 1.10 | 1.18 | 1.13 | 1.00 | 1.25 | 1.12 |
+| Least latency, and signed p50 ÷ it | 14 / 4.4 | 14 / 8.5 | 14 / 18 | 14 / 21 | 14 / 25 | 14 / 34 |
+| Arithmetic limit of coordinators, groups, signers, 1,000/s | 2,676 / 1,092 / 456 | 2,676 / 1,092 / 456 | 2,676 / 1,092 / 456 | 2,676 / 1,092 / 456 | 2,676 / 1,092 / 456 | 2,676 / 1,092 / 456 |
+| Network limit of groups, 1,000/s | 244 | 228 | 235 | 277 | 209 | 166 |
+| Group host's bytes ÷ its limit, % (spread) | 1.4 / 2.9 / 5.7 | 14 / 31 / 51 | 24 / 39 / 66 | 17 / 26 / 40 | 19 / 27 / 55 | 11 / 17 / 37 |
+| Phase batch: typical, slowest 1% | 3.1 / 3.6 | 6.6 / 7.8 | 8.1 / 10 | 7.0 / 9.4 | 9.5 / 10 | 7.8 / 6.7 |
+| Phase lookup: typical, slowest 1% | 0.8 / 1.1 | 2.0 / 4.2 | 7.9 / 16 | 12 / 19 | 6.5 / 16 | 65 / 93 |
+| Phase admission: typical, slowest 1% | 0.0 / 0.8 | 0.2 / 2.5 | 15 / 66 | 36 / 699 | 14 / 588 | 1.7 / 377 |
+| Phase preparation: typical, slowest 1% | 0.5 / 0.7 | 2.9 / 4.8 | 8.5 / 19 | 14 / 25 | 7.2 / 13 | 10 / 17 |
+| Phase tree: typical, slowest 1% | 35 / 113 | 80 / 414 | 183 / 622 | 137 / 426 | 202 / 528 | 137 / 291 |
+| Phase verification: typical, slowest 1% | 0.7 / 1.0 | 2.8 / 8.8 | 9.2 / 33 | 11 / 76 | 7.4 / 20 | 7.4 / 20 |
+| Phase recording: typical, slowest 1% | 20 / 40 | 26 / 45 | 54 / 126 | 48 / 190 | 73 / 101 | 135 / 205 |
+| All phases: typical, slowest 1% | 60 / 160 | 121 / 487 | 285 / 892 | 264 / 1,444 | 319 / 1,276 | 364 / 1,011 |
+| Store commit: p50, p99 | 2.6 / 23 | 2.6 / 22 | 2.9 / 38 | 3.3 / 24 | 5.2 / 45 | 4.8 / 38 |
+| Replies to depth 0: p50 (spread) | 20 / 22 / 22 | 30 / 30 / 30 | 51 / 79 / 79 | 59 / 70 / 70 | 43 / 78 / 78 | 65 / 65 / 65 |
+| Replies to depth 0: p99 (spread) | 85 / 87 / 87 | 401 / 423 / 423 | 596 / 654 / 654 | 298 / 314 / 314 | 546 / 616 / 616 | 462 / 490 / 490 |
+| Replies to depth 1: p50 (spread) | 6.8 / 23 / 25 | 9.8 / 54 / 56 | 15 / 106 / 109 | 17 / 85 / 85 | 13 / 83 / 121 | 15 / 78 / 94 |
+| Replies to depth 1: p99 (spread) | 36 / 86 / 87 | 52 / 488 / 522 | 68 / 674 / 681 | 58 / 377 / 474 | 251 / 536 / 582 | 122 / 451 / 534 |
+| Replies to depth 2: p50 (spread) | 14 / 15 / 15 | 27 / 35 / 35 | 46 / 66 / 66 | 45 / 50 / 50 | 36 / 39 / 39 | 33 / 54 / 54 |
+| Replies to depth 2: p99 (spread) | 53 / 61 / 61 | 266 / 318 / 318 | 427 / 540 / 540 | 177 / 318 / 318 | 352 / 391 / 391 | 266 / 422 / 422 |
+| Replies to depth 3: p50 (spread) | 6.8 / 7.5 / 8.2 | 12 / 17 / 30 | 19 / 24 / 28 | 19 / 24 / 31 | 14 / 32 / 35 | 13 / 21 / 53 |
+| Replies to depth 3: p99 (spread) | 28 / 37 / 60 | 101 / 357 / 454 | 116 / 377 / 484 | 101 / 152 / 446 | 252 / 358 / 784 | 83 / 249 / 325 |
+| Coordinators: computing, kernel, other, steal, disk, idle, % | 4 / 4 / 11 / 24 / 3 / 53 | 15 / 7 / 13 / 22 / 3 / 40 | 20 / 7 / 11 / 24 / 3 / 35 | 19 / 6 / 11 / 20 / 3 / 41 | 16 / 6 / 11 / 36 / 2 / 28 | 33 / 8 / 12 / 21 / 2 / 24 |
+| Coordinators: busy, % (spread) | 42 / 54 / 54 | 56 / 60 / 60 | 56 / 79 / 79 | 56 / 71 / 71 | 67 / 77 / 77 | 76 / 76 / 76 |
+| Coordinators: CPU µs, KB sent per session | 491 / 1.5 | 127 / 1.5 | 107 / 1.4 | 120 / 1.2 | 131 / 1.6 | 476 / 3.0 |
+| Coordinators: busiest I/O thread runs, queues, % | 22 / 1.6 | 55 / 5.2 | 70 / 5.4 | 69 / 2.8 | 63 / 6.6 | 65 / 21 |
+| Coordinators: TCP round trip (spread) | 3.8 / 4.4 / 4.4 | 3.9 / 4.2 / 4.2 | 4.2 / 6.9 / 6.9 | 3.6 / 5.2 / 5.2 | 6.6 / 9.3 / 9.3 | 4.3 / 5.4 / 5.4 |
+| Coordinators: time in send queue (spread) | 3.0 / 3.5 / 3.5 | 2.8 / 3.1 / 3.1 | 2.6 / 4.7 / 4.7 | 3.2 / 4.6 / 4.6 | 4.2 / 11 / 11 | 4.8 / 6.1 / 6.1 |
+| Busiest Raft thread, disk, % | 22 / 64 | 36 / 74 | 37 / 75 | 33 / 65 | 31 / 79 | 48 / 71 |
+| Coordinators: a pool is empty, % of time (spread) | 0.0 / 3.6 / 3.6 | 9.1 / 13 / 13 | 12 / 12 / 12 | 0.0 / 0.0 / 0.0 | 0.0 / 0.0 / 0.0 | 4.3 / 17 / 17 |
+| Groups: computing, kernel, other, steal, disk, idle, % | 3 / 1 / 8 / 5 / 0 / 82 | 16 / 4 / 17 / 8 / 0 / 55 | 23 / 5 / 19 / 7 / 0 / 46 | 16 / 4 / 15 / 6 / 0 / 60 | 18 / 4 / 16 / 9 / 0 / 52 | 23 / 5 / 22 / 8 / 0 / 41 |
+| Groups: busy, % (spread) | 17 / 30 / 35 | 48 / 63 / 77 | 52 / 67 / 78 | 42 / 51 / 69 | 46 / 73 / 83 | 60 / 75 / 85 |
+| Groups: CPU µs, KB sent per session | 1,068 / 43 | 433 / 46 | 401 / 44 | 337 / 38 | 480 / 50 | 1,182 / 63 |
+| Groups: busiest I/O thread runs, queues, % | 23 / 1.6 | 49 / 7.8 | 51 / 14 | 44 / 5.7 | 49 / 6.4 | 62 / 18 |
+| Groups: TCP round trip (spread) | 3.9 / 4.4 / 4.9 | 3.4 / 5.5 / 12 | 4.2 / 5.4 / 7.4 | 3.6 / 4.5 / 6.8 | 4.3 / 12 / 16 | 3.2 / 5.7 / 17 |
+| Groups: time in send queue (spread) | 2.4 / 3.0 / 3.3 | 2.4 / 5.5 / 16 | 2.9 / 4.3 / 8.2 | 2.3 / 4.1 / 7.8 | 2.7 / 11 / 16 | 2.6 / 4.8 / 18 |
+| Groups: load by replica, % | 61 / 13 / 13 / 13 | 37 / 21 / 22 / 21 | 29 / 24 / 24 / 24 | 32 / 23 / 22 / 22 | 34 / 21 / 24 / 21 | 39 / 21 / 21 / 20 |
+| Groups: a pool is empty, % of time (spread) | 3.6 / 11 / 14 | 4.5 / 9.5 / 14 | 5.9 / 17 / 28 | 5.6 / 12 / 18 | 0.0 / 18 / 25 | 0.0 / 9.5 / 14 |
+| Signers: computing, kernel, other, steal, disk, idle, % | 5 / 1 / 8 / 6 / 0 / 79 | 23 / 4 / 16 / 6 / 0 / 51 | 32 / 5 / 19 / 7 / 0 / 37 | 23 / 3 / 15 / 6 / 0 / 53 | 26 / 4 / 16 / 5 / 0 / 50 | 26 / 5 / 19 / 10 / 0 / 39 |
+| Signers: busy, % (spread) | 22 / 28 / 39 | 52 / 58 / 69 | 64 / 79 / 88 | 47 / 59 / 85 | 51 / 66 / 86 | 62 / 74 / 82 |
+| Signers: CPU µs, KB sent per session | 1,434 / 7.8 | 584 / 8.1 | 546 / 8.0 | 468 / 6.6 | 649 / 8.8 | 1,332 / 7.6 |
+| Signers: busiest I/O thread runs, queues, % | 17 / 1.1 | 47 / 8.6 | 44 / 13 | 36 / 9.4 | 45 / 9.2 | 51 / 15 |
+| Signers: TCP round trip (spread) | 3.7 / 4.1 / 4.4 | 2.7 / 3.4 / 3.9 | 2.8 / 4.0 / 5.5 | 2.5 / 3.2 / 5.4 | 3.2 / 4.4 / 6.8 | 2.2 / 3.7 / 4.8 |
+| Signers: time in send queue (spread) | 1.7 / 2.2 / 2.8 | 0.9 / 1.5 / 3.1 | 1.0 / 1.8 / 4.2 | 0.9 / 1.6 / 4.2 | 1.3 / 1.9 / 4.4 | 1.1 / 1.7 / 3.2 |
+| Signers: load by replica, % | 83 / 17 | 78 / 22 | 60 / 40 | 68 / 32 | 72 / 28 | 71 / 29 |
+| Busiest group host ÷ median | reply 1.9x, work 0.6x, arithmetic time 1.1x, busy 35%, steal 18% | reply 2.2x, work 0.7x, arithmetic time 1.1x, busy 77%, steal 51% | reply 2.1x, work 0.7x, arithmetic time 0.9x, busy 78%, steal 38% | reply 1.1x, work 1.1x, arithmetic time 1.0x, busy 69%, steal 35% | reply 3.6x, work 0.4x, arithmetic time 1.1x, busy 83%, steal 60% | reply 3.0x, work 0.5x, arithmetic time 1.1x, busy 85%, steal 58% |
+| Last signer host ÷ median | reply 1.4x, work 0.8x, arithmetic time 1.1x, busy 31%, steal 16% | reply 1.8x, work 1.0x, arithmetic time 1.0x, busy 69%, steal 30% | reply 2.9x, work 0.7x, arithmetic time 0.9x, busy 88%, steal 49% | reply 2.6x, work 0.8x, arithmetic time 1.3x, busy 85%, steal 46% | reply 3.2x, work 0.7x, arithmetic time 1.1x, busy 77%, steal 47% | reply 4.6x, work 0.7x, arithmetic time 1.1x, busy 82%, steal 50% |
+
+## How it is counted
+
+| Rows | Method |
+|---|---|
+| Least latency | Eight [round trips](../docs/replication.md#round-trips) of 1.6 ms and one sync of 1.2 ms, the medians on idle hosts. The round trips ranged from 0.9 to 6.6 ms. |
+| Arithmetic limit | `role_costs` in batches of 256, on all cores of all hosts at once: 6.7 µs per session for a signer, 7.3 for a group and 9.4 for a coordinator. It assumes one attempt and no counterparty. |
+| Network limit | Plain TCP from all group hosts at once, each to four signer hosts: 243 to 654 MB/s, with a median of 472. Their sum is divided by the run's bytes per signed session. |
+| Phases | The coordinators time one in 17 sessions with pooled nonces. *Typical* is the mean of the middle half by duration. Sessions in one bucket of durations, a factor of 1.4 wide, share a breakdown. |
+| Replies to a depth | From a request to a child's partial signature, at each parent process of that depth. The coordinators have depth 0. |
+| Shares | `/proc` on the least busy 90% of a role's hosts. *Computing* is nestsig's user time. Sending is *kernel*, its system time, and *other*, which a profile shows to be mostly the tunnels. *Disk* is `iowait`. |
+| Waiting | *Idle* cores wait for the next batch or for replies, as the phases show. *Steal* is waiting for a physical core, and *queues* is a thread's time in the run queue. |
+| Send queue | Unacknowledged bytes divided by their rate. It is no longer than the round trip on most hosts, so bandwidth is not what they wait for. |
+| Last host | By its parents' median latency. *Work* is bytes on its links, and *arithmetic time* is its `role_costs` before the run. |
+
+The hosts are the [60 machines](../docs/performance.md#60-machines) of earlier runs: shared virtual AMD EPYC machines with IFMA, with four replicas of each group and two of each signer.
+The store's witnesses share the signers' witnesses' hosts. Load was open loop, every signature was verified, and none was invalid. Rows below the limits omit the first 2 s.
+The samplers take 0.03 cores per host.
+
+```sh
+# On every host, with the same START. TARGETS are the hosts to which it will send most.
+python3 benchmarks/host_limits.py $TARGETS --start-at "$START" --role-costs role_costs --data-dir host >limits.json
+host/start.sh --init-store
+python3 benchmarks/host_sampler.py host --limits limits.json &
+# On the client, after injecting the fault.
+nestsig bench --json --cluster client/cluster.json --tree large --rate 40000 --duration-s 25 --channels 1200000 >report.json
+python3 benchmarks/time_table.py collect report.json delayed-40000.gz $ALL_HOSTS
+python3 benchmarks/time_table.py print topologies/large.toml delayed-40000.gz
+```
+
+## Other runs
+
+Speed varies between sets of machines, and from minute to minute, by more than most changes do. The table has the first run of each load on the second set. The first set's arithmetic was 1.8 times slower.
+Cells have p50 and p99 in ms if every session was signed, and otherwise the signed rate. Runs last 20 to 30 s.
+
+| Offered sessions/s | First set | Second set |
+|---|---|---|
+| Delayed replies, 20,000 | 180, 625 | 118, 374 |
+| 30,000 | 183, 663 | |
+| 40,000 | 35,700/s; 26,900/s | 123, 448; 175, 615; 106, 247 |
+| 60,000 | 25,200/s | 267, 914. With the horizon of 1 s: 58,400/s |
+| 80,000 | 18,700/s | |
+| 100,000 | 19,300/s | 50,300/s; 17,800/s; 19,900/s |
+| Held requests, 20,000 | 2,300/s, after channel updates | 171, 542 |
+| 40,000 | | 39,800/s. With the horizon of 1 s: 411, 1,138 |
+| Channel updates, 20,000 | 11,600/s | 500, 1,316, but 1,533 other calls of the updates were rejected |
+
+**A wrong guess: whole hosts freeze.** During the third run at 40,000/s, a real-time thread on each core measured how late its timer fired. The longest delay was 8 ms on the median host
+and 55 ms on the worst, while p99 was 247 ms. That run was also the fastest, so the timers may have helped by keeping the virtual cores awake. Neither was followed up.
