@@ -22,4 +22,4 @@ Undoing the earlier fix would again name healthy signers as late.
 
 **Cost** None.
 
-**Tests** The scenario, which is expected to fail on few cores, and the simulator's `flood_of_refused_reservations_does_not_delay_sessions`, which passes.
+**Tests** The scenario, which is expected to fail. It counts the signers' reports, 39,990 for 4,000 calls, because the delay showed only on few cores. Also the simulator's `flood_of_refused_reservations_does_not_delay_sessions`, which passes.
