@@ -17,6 +17,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [record-nonces](record-nonces.md) | A cipher suite that tolerates a restored machine |
 | [witness-failover](witness-failover.md) | When a signer changes its witness |
 | [witness-freezes](witness-freezes.md) | A freeze and a policy that outlast a restore |
+| [revocations](revocations.md) | Revocations that outlast a restore |
 | [failure-reports](failure-reports.md) | Cheap dummy slots that hide the depth of a failure |
 | [nonce-reservations](nonce-reservations.md) | Nonces reserved for a counterparty |
 | [signer-isolation](signer-isolation.md) | What a secret key must trust |

@@ -48,8 +48,7 @@ upgraded signer sends the hash that it would have written if frozen with its cur
   original was before it reaches a witness.
 - A witness that is restored on an older disk lacks the freeze until a frozen replica connects.
 - A signer of 21bc6881 that was stopped cleanly has overwritten its freeze in the register, so only its own disk has that.
-- Groups and coordinators have no witness, and forget revocations on an older disk: `test_older_disk_lifts_revocation.py` is an expected failure. A coordinator
-  could keep them in its witnessed store. A group would need a witness, or its peers' memory. Neither was attempted.
+- Groups and coordinators have no witness. [Their peers keep their revocations](revocations.md).
 
 ## Cost
 

@@ -46,6 +46,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     let initial = CoordinatorConfig::load(&config_path)?;
     let options = build_node_options(&initial)?;
     let credentials = options.credentials.clone();
+    nestsig_host::persist_revocations(&credentials, &config_path);
     let audit_key = read_audit_key(&initial)?;
     let mut coordinator =
         create_machine(&initial).with_context(|| config_path.display().to_string())?;

@@ -66,6 +66,7 @@ fn start_group(
         access_policy: GroupHost::build_access_policy(&initial),
         workers: workers.clone(),
     };
+    nestsig_host::persist_revocations(&options.credentials, &config_path);
     let describe_file = || config_path.display().to_string();
     let machine_config = build_machine_config(&initial).with_context(describe_file)?;
     let enrollment_file =

@@ -69,6 +69,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         nestsig_curve::set_vector_nonce_generation(enabled);
     }
     let credentials = load_credentials(&config.node, &config.tls)?;
+    nestsig_host::persist_revocations(&credentials, &config_path);
     let workers = configure_arithmetic(&config.node)?;
     let key = load_key(&config_path)?;
     let enrollments = load_enrollments(&config.enrollments, key.public_key(), &config.parents)?;

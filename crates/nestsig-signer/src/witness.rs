@@ -35,6 +35,7 @@ fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<
         access_policy: WitnessHost::build_access_policy(&initial),
         workers: WorkerPool::new(0)?,
     };
+    nestsig_host::persist_revocations(&options.credentials, &config_path);
     let mut witness = Witness::new(*generate_seed()?);
     witness.set_host_id(read_host_id()?);
     let record_file = RecordFile::load(&mut witness, &config_path, !initial.signers.is_empty())?;

@@ -63,9 +63,15 @@ impl TlsSettings {
         };
 
         #[allow(deprecated, reason = "ring is the only rustls provider that the workspace builds")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(rustls::crypto::CryptoProvider {
+            signature_verification_algorithms: nestsig_tls::get_signature_algorithms(),
+            ..rustls::crypto::ring::default_provider()
+        });
         let verifier = Verifier {
-            roots,
+            roots: roots
+                .iter()
+                .map(|root| nestsig_tls::relax_policies(root).into_owned())
+                .collect(),
             revocation_lists: get_path("sslcrl")
                 .map(read_revocation_lists)
                 .transpose()?

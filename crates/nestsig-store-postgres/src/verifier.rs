@@ -257,6 +257,8 @@ impl ServerCertVerifier for Verifier {
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        let leaf = &nestsig_tls::relax_policies(leaf);
+        let intermediates = &nestsig_tls::relax_chain(intermediates);
         if !self.roots.is_empty() {
             self.verify_issuer(leaf, intermediates, name, now)?;
             if self.checks_host_name {
@@ -279,7 +281,12 @@ impl ServerCertVerifier for Verifier {
             return self.verify_tls13_signature(message, certificate, signature);
         }
         let algorithms = &self.provider.signature_verification_algorithms;
-        verify_tls12_signature(message, certificate, signature, algorithms)
+        verify_tls12_signature(
+            message,
+            &nestsig_tls::relax_policies(certificate),
+            signature,
+            algorithms,
+        )
     }
 
     fn verify_tls13_signature(

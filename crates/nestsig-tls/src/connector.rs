@@ -29,7 +29,7 @@ pub struct Target {
     address: Arc<str>,
     name: Option<Arc<str>>,
     pin: Option<PublicKeyPin>,
-    protocol: Option<&'static [u8]>,
+    protocols: &'static [&'static [u8]],
 }
 
 impl Target {
@@ -40,7 +40,7 @@ impl Target {
 
     /// The certificate must list the host name or IP address in `address`, as in HTTPS.
     pub fn for_host(address: &str) -> Self {
-        Self { address: address.into(), name: None, pin: None, protocol: None }
+        Self { address: address.into(), name: None, pin: None, protocols: &[] }
     }
 
     /// Also requires the certificate's public key to have the hash `pin`.
@@ -48,9 +48,9 @@ impl Target {
         Self { pin: Some(pin), ..self }
     }
 
-    /// Offers the application protocol `protocol` (ALPN) before HTTP/2.
-    pub fn with_protocol(self, protocol: &'static [u8]) -> Self {
-        Self { protocol: Some(protocol), ..self }
+    /// Offers the application protocols `protocols` (ALPN) before HTTP/2.
+    pub fn with_protocols(self, protocols: &'static [&'static [u8]]) -> Self {
+        Self { protocols, ..self }
     }
 
     /// Looks up the host's socket addresses. Concurrent callers share one lookup.
@@ -131,8 +131,8 @@ async fn connect_address(
     let generation = crate::SnapshotGuard::get_instance().wait_for_admission().await;
     let state = credentials.get_state();
     let mut config = state.client_config.clone();
-    if let Some(protocol) = target.protocol {
-        Arc::make_mut(&mut config).alpn_protocols.insert(0, protocol.into());
+    for protocol in target.protocols.iter().rev() {
+        Arc::make_mut(&mut config).alpn_protocols.insert(0, protocol.to_vec());
     }
     let handshake = TlsConnector::from(config).connect(server_name, socket);
     let stream = Stage::Handshake.run_operation(address, handshake).await?;

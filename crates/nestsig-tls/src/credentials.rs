@@ -1,15 +1,18 @@
 //! Loading and replacing a node's certificate, key, trusted CAs and revoked keys.
 
+use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use prost::bytes::Bytes;
+use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite, kx_group};
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
-use rustls::sign::SigningKey;
+use rustls::sign::{CertifiedKey, SigningKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ServerConfig};
 use sha2::{Digest, Sha256};
@@ -17,7 +20,9 @@ use tokio::sync::watch;
 
 use crate::error::blame_file;
 use crate::pem::{read_certificates, read_intact_roots, read_private_key};
+use crate::revocation_ledger::RevocationLedger;
 use crate::trust::Trust;
+use crate::verifier::RelaxedVerifier;
 use crate::{Error, Expiry, Identity, PeerExpiries, PublicKeyPin, Result, Side};
 
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
@@ -51,15 +56,31 @@ impl CredentialFiles {
 #[derive(Clone, Debug)]
 pub struct Credentials {
     state: watch::Sender<Arc<State>>,
+    /// Locked before `state`.
+    ledger: watch::Sender<RevocationLedger>,
     peer_expiries: PeerExpiries,
+}
+
+/// Follows the statements of revocations that [`Credentials`] hold.
+#[derive(Debug)]
+pub struct StatementChanges(watch::Receiver<RevocationLedger>);
+
+impl StatementChanges {
+    /// Returns once a statement was stored since the previous call or the subscription.
+    pub async fn wait_for_change(&mut self) {
+        if self.0.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct State {
     files: CredentialFiles,
     file_versions: FileVersions,
-    identity: Identity,
-    chain: Vec<CertificateDer<'static>>,
+    pub(crate) identity: Identity,
+    pub(crate) chain: Vec<CertificateDer<'static>>,
+    pub(crate) signing_key: Arc<dyn SigningKey>,
     ca_expiry: Option<Expiry>,
     pub(crate) trust: Trust,
     /// The roots that remain after a restriction by another file than `files.ca`.
@@ -79,7 +100,11 @@ impl Credentials {
         let ca_certificates = read_certificates(&files.ca)?;
         let trust = Trust::new(&ca_certificates).map_err(blame_file(&files.ca))?;
         let (roots, provider) = (Arc::new(trust.roots.clone()), Arc::new(create_provider()));
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+        let client_verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+                .build()
+                .map_err(blame_file(&files.ca))?;
+        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(blame_file(&files.ca))?;
 
@@ -97,18 +122,20 @@ impl Credentials {
             let certificate = files.certificate.display();
             blame_file(&files.key)(format!("cannot use this key with {certificate}: {error}"))
         };
+        let certified_key = certify_key(&chain, key).map_err(blame_key)?;
+        let signing_key = certified_key.key.clone();
+        let resolver = Arc::new(SingleCertAndKey::from(certified_key));
         let mut server_config = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .map_err(blame_key)?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(chain.clone(), key.clone_key())
-            .map_err(blame_key)?;
+            .with_client_cert_verifier(Arc::new(RelaxedVerifier(client_verifier)))
+            .with_cert_resolver(resolver.clone());
         let mut client_config = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .map_err(blame_key)?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain.clone(), key)
-            .map_err(blame_key)?;
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(RelaxedVerifier(server_verifier)))
+            .with_client_cert_resolver(resolver);
         server_config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         client_config.alpn_protocols = vec![b"h2".to_vec()];
         // A resumed session skips certificate verification, so it could outlive the certificate.
@@ -120,19 +147,32 @@ impl Credentials {
             file_versions,
             identity,
             chain,
+            signing_key,
             ca_expiry: Expiry::find_earliest(&ca_certificates),
             trust,
             root_limit: None,
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
         };
-        Ok(Self { state: watch::Sender::new(state.into()), peer_expiries: PeerExpiries::default() })
+        Ok(Self {
+            state: watch::Sender::new(state.into()),
+            ledger: watch::Sender::default(),
+            peer_expiries: PeerExpiries::default(),
+        })
     }
 
     /// Switches this value and all of its clones to the certificate, key, CAs and revoked keys of
-    /// `replacement`.
+    /// `replacement`. This ends the revocations that the previous settings had and `replacement` lacks.
     pub fn replace(&self, replacement: &Self) {
-        self.state.send_replace(replacement.get_state());
+        let mut new_state = State::clone(&replacement.get_state());
+        self.update_ledger(|ledger| {
+            let Trust { revoked_keys, remembered_keys, .. } = &self.get_state().trust;
+            let lifted_pins = revoked_keys - &new_state.trust.revoked_keys;
+            log_signing_error(ledger.record_settings(&new_state, &lifted_pins));
+            // The lifted keys stay revoked until the ledger has decided.
+            new_state.trust.remembered_keys = remembered_keys | &lifted_pins;
+            self.state.send_replace(new_state.into());
+        });
     }
 
     /// Switches to the result of `load_files` whenever the files change, as when an agent renews the
@@ -172,19 +212,79 @@ impl Credentials {
                 }
             };
             state.trust.revoked_keys.clone_from(&current.trust.revoked_keys);
+            state.trust.remembered_keys.clone_from(&current.trust.remembered_keys);
             if let Some(limit) = &current.root_limit {
                 state.trust.intersect_roots(state.root_limit.insert(limit.clone()));
             }
             // A concurrent reload or revocation takes precedence, and the next check follows it.
-            self.state.send_if_modified(|latest| {
-                Arc::ptr_eq(latest, &current).then(|| *latest = state.into()).is_some()
+            self.update_ledger(|_| {
+                self.state.send_if_modified(|latest| {
+                    Arc::ptr_eq(latest, &current).then(|| *latest = state.into()).is_some()
+                })
             });
         }
     }
 
     /// Rejects every peer whose own, intermediate or root certificate has a key in `pins`.
     pub fn revoke_keys(&self, pins: impl IntoIterator<Item = PublicKeyPin>) {
-        self.state.send_modify(|state| Arc::make_mut(state).trust.revoked_keys.extend(pins));
+        self.update_ledger(|_| {
+            self.state.send_modify(|state| Arc::make_mut(state).trust.revoked_keys.extend(pins));
+        });
+    }
+
+    /// Stores a statement of revocations that the peer `peer_name` has sent. One by this node's name takes effect
+    /// before the call returns, and one by `peer_name` is kept for that peer.
+    pub fn receive_statement(&self, peer_name: &str, statement: Bytes) -> Result<()> {
+        self.update_ledger(|ledger| {
+            ledger.receive_statement(&self.get_state(), peer_name, statement)
+        })
+    }
+
+    /// Returns the statements that a link to `peer_name` has yet to carry, and advances its `sent_version`, which
+    /// starts at 0.
+    pub fn list_new_statements(&self, peer_name: &str, sent_version: &mut u64) -> Vec<Bytes> {
+        let ledger = self.ledger.borrow();
+        let version = std::mem::replace(sent_version, ledger.version);
+        ledger.list_statements(&self.get_state(), peer_name, version)
+    }
+
+    /// Returns all statements, for [`load_statements`](Self::load_statements).
+    pub fn encode_statements(&self) -> Vec<u8> {
+        self.ledger.borrow().encode_statements()
+    }
+
+    /// Adds the intact statements in `contents`, and fails if there are others.
+    pub fn load_statements(&self, contents: &[u8]) -> Result<()> {
+        self.update_ledger(|ledger| ledger.load_statements(&self.get_state(), contents))
+    }
+
+    /// Subscribes to later changes of the statements.
+    pub fn subscribe_to_statements(&self) -> StatementChanges {
+        StatementChanges(self.ledger.subscribe())
+    }
+
+    /// Runs `change`, and then makes the ledger and the trusted keys agree.
+    fn update_ledger<T>(&self, change: impl FnOnce(&mut RevocationLedger) -> T) -> T {
+        let mut result = None;
+        self.ledger.send_if_modified(|ledger| {
+            let version = ledger.version;
+            result = Some(change(ledger));
+            let state = self.get_state();
+            log_signing_error(ledger.record_settings(&state, &HashSet::new()));
+            let pins = ledger.list_remembered_keys(&state);
+            if pins != state.trust.remembered_keys {
+                for pin in &pins {
+                    tracing::warn!(
+                        node = &*state.identity.name,
+                        pin = hex::encode(pin),
+                        "refusing a key that `tls.revoked_keys` lacks, because this node or a replica has revoked it"
+                    );
+                }
+                self.state.send_modify(|state| Arc::make_mut(state).trust.remembered_keys = pins);
+            }
+            ledger.version != version
+        });
+        result.expect("`send_if_modified` calls its closure")
     }
 
     /// Rejects every peer whose CA is not intact in the file `ca_path`, without trusting any further CA.
@@ -298,6 +398,22 @@ impl Credentials {
     }
 }
 
+/// Fails unless `key` is that of the first certificate in `chain`.
+pub(crate) fn certify_key(
+    chain: &[CertificateDer<'_>],
+    key: PrivateKeyDer<'static>,
+) -> std::result::Result<CertifiedKey, rustls::Error> {
+    let relaxed = crate::relax_chain(chain).into_iter().map(CertificateDer::into_owned);
+    let key = CertifiedKey::from_der(relaxed.collect(), key, &create_provider())?.key;
+    Ok(CertifiedKey::new(chain.iter().cloned().map(CertificateDer::into_owned).collect(), key))
+}
+
+fn log_signing_error(result: Result<()>) {
+    if let Err(error) = result {
+        tracing::error!(%error, "peers cannot keep this node's revocations");
+    }
+}
+
 /// Returns the identity in the first certificate of a PEM file, without verifying it.
 pub fn read_identity(path: &Path) -> Result<Identity> {
     Identity::from_chain(&read_certificates(path)?).map_err(blame_file(path))
@@ -327,5 +443,11 @@ pub(crate) fn create_provider() -> CryptoProvider {
     // A rustls server selects P-384 at any position in this list, and ring has no assembly for it.
     // See `journal/test-cluster-start-up.md`.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
+    let signature_verification_algorithms = crate::get_signature_algorithms();
+    CryptoProvider {
+        cipher_suites,
+        kx_groups,
+        signature_verification_algorithms,
+        ..ring::default_provider()
+    }
 }

@@ -19,6 +19,8 @@ pub enum Error {
     InvalidCertificate(webpki::Error),
     #[error("the key {pin} is revoked")]
     Revoked { pin: String },
+    #[error("invalid statement of revocations: {0}")]
+    InvalidStatement(&'static str),
     #[error("expected exactly 1 DNS name of the form NAME.nestsig.internal, found {actual}")]
     IdentityCount { actual: usize },
     #[error("expected a certificate for `{expected}`, got one for `{actual}`")]
@@ -76,10 +78,10 @@ fn describe_rejection(error: &webpki::Error) -> String {
         CaUsedAsEndEntity => "expected basicConstraints CA:FALSE, got CA:TRUE".into(),
         RequiredEkuNotFoundContext(_) => "extendedKeyUsage lacks serverAuth or clientAuth".into(),
         UnsupportedSignatureAlgorithmContext(_) | UnsupportedSignatureAlgorithmForPublicKeyContext(_) => {
-            "expected the issuer to sign with Ed25519, RSA with SHA-2, or P-256 or P-384 with SHA-256 or SHA-384".into()
+            "expected the issuer to sign with Ed25519, RSA with SHA-2, or P-256, P-384 or P-521 with SHA-2".into()
         }
         UnsupportedCriticalExtension => {
-            "unsupported critical extension in the chain, such as certificatePolicies: only basicConstraints, keyUsage, extendedKeyUsage, subjectAltName, nameConstraints and cRLDistributionPoints may be critical".into()
+            "unsupported critical extension in the chain, such as policyConstraints: only basicConstraints, certificatePolicies, keyUsage, extendedKeyUsage, subjectAltName, nameConstraints and cRLDistributionPoints may be critical".into()
         }
         _ => format!("invalid certificate: {error}"),
     }

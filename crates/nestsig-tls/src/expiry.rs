@@ -30,7 +30,8 @@ impl Expiry {
     /// webpki has no accessor for the validity period, but checks it first and reports it in the
     /// error. That avoids a second X.509 parser in every process.
     pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
-        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let certificate = crate::relax_policies(certificate);
+        let certificate = webpki::EndEntityCert::try_from(&certificate).ok()?;
         let time = UnixTime::since_unix_epoch(Duration::MAX);
         let usage = webpki::KeyUsage::server_auth();
         match certificate.verify_for_usage(&[], &[], &[], time, usage, None, None) {

@@ -59,7 +59,8 @@ impl Identity {
     /// the node name are ignored.
     pub fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self> {
         let pin = crate::compute_pin(certificate)?;
-        let certificate = webpki::EndEntityCert::try_from(certificate)?;
+        let certificate = crate::relax_policies(certificate);
+        let certificate = webpki::EndEntityCert::try_from(&certificate)?;
         let names: Vec<_> = certificate.valid_dns_names().filter_map(parse_dns_name).collect();
         let [name] = names.as_slice() else {
             return Err(Error::IdentityCount { actual: names.len() });

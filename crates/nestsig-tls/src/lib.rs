@@ -3,6 +3,7 @@
 //! A certificate proves a name and nothing else. Whether that name may act as a parent, signer or
 //! client is the caller's decision.
 
+mod certificate_policies;
 mod connector;
 mod credentials;
 mod dial;
@@ -12,6 +13,8 @@ mod gcm_siv;
 mod identity;
 mod listener;
 mod pem;
+mod revocation_ledger;
+mod signature_algorithms;
 mod snapshot_guard;
 mod socket;
 mod status_details;
@@ -19,17 +22,22 @@ mod status_details;
 pub mod testing;
 mod trust;
 mod verified_stream;
+mod verifier;
 
 use std::time::Duration;
 
+pub use certificate_policies::{relax_chain, relax_policies};
 pub use connector::{Target, connect, connect_through, create_channel, create_endpoint};
-pub use credentials::{CredentialFiles, Credentials, read_identity, read_signing_key};
+pub use credentials::{
+    CredentialFiles, Credentials, StatementChanges, read_identity, read_signing_key,
+};
 pub use dial::{Stage, SuspendedLookups, race_attempts, resolve_host, suspend_lookups};
 pub use error::{Error, Result};
 pub use expiry::{Expiry, PeerExpiries};
 pub use identity::{Identity, PublicKeyPin, get_dns_name, parse_dns_name};
 pub use listener::{Connection, Listener, MAX_CONCURRENT_HANDSHAKES};
 pub use pem::{read_certificates, read_private_key, read_roots};
+pub use signature_algorithms::get_signature_algorithms;
 pub use snapshot_guard::SnapshotGuard;
 use socket::prepare_socket;
 #[cfg(feature = "fault-injection")]

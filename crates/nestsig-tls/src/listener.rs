@@ -35,7 +35,7 @@ pub struct Listener {
     socket: TcpListener,
     local_address: SocketAddr,
     credentials: Credentials,
-    protocol: Option<&'static [u8]>,
+    protocols: &'static [&'static [u8]],
     handshakes: JoinSet<(SocketAddr, Result<Connection>)>,
 }
 
@@ -53,14 +53,14 @@ impl Listener {
             local_address: socket.local_addr()?,
             socket,
             credentials: credentials.clone(),
-            protocol: None,
+            protocols: &[],
             handshakes: JoinSet::new(),
         })
     }
 
-    /// Prefers the application protocol `protocol` (ALPN) to HTTP, for a client that offers it.
-    pub fn with_protocol(self, protocol: &'static [u8]) -> Self {
-        Self { protocol: Some(protocol), ..self }
+    /// Prefers the application protocols `protocols` (ALPN) to HTTP, in that order, for a client that offers one.
+    pub fn with_protocols(self, protocols: &'static [&'static [u8]]) -> Self {
+        Self { protocols, ..self }
     }
 
     /// Returns the bound address.
@@ -81,7 +81,7 @@ impl Listener {
                 },
                 accepted = self.socket.accept(), if has_capacity => match accepted {
                     Ok((socket, address)) => {
-                        let handshake = perform_handshake(self.credentials.clone(), self.protocol, socket, address).in_current_span();
+                        let handshake = perform_handshake(self.credentials.clone(), self.protocols, socket, address).in_current_span();
                         self.handshakes.spawn(async move { (address, handshake.await) });
                     }
                     Err(error) => {
@@ -118,7 +118,7 @@ impl Listener {
 
 async fn perform_handshake(
     credentials: Credentials,
-    protocol: Option<&'static [u8]>,
+    protocols: &'static [&'static [u8]],
     socket: TcpStream,
     remote_address: SocketAddr,
 ) -> Result<Connection> {
@@ -126,8 +126,8 @@ async fn perform_handshake(
     let generation = crate::SnapshotGuard::get_instance().wait_for_admission().await;
     let state = credentials.get_state();
     let mut config = state.server_config.clone();
-    if let Some(protocol) = protocol {
-        Arc::make_mut(&mut config).alpn_protocols.insert(0, protocol.into());
+    for protocol in protocols.iter().rev() {
+        Arc::make_mut(&mut config).alpn_protocols.insert(0, protocol.to_vec());
     }
     let acceptor = TlsAcceptor::from(config);
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))

@@ -6,11 +6,10 @@ use std::path::Path;
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::sign::CertifiedKey;
 use zeroize::Zeroizing;
 
 use crate::Result;
-use crate::credentials::create_provider;
+use crate::credentials::certify_key;
 use crate::error::blame_file;
 
 /// Returns the certificates in a PEM file, which may also contain other blocks and text.
@@ -65,8 +64,7 @@ pub fn read_private_key(
     let text = read_text(path)?;
     let keys = PrivateKeyDer::pem_slice_iter(text.as_bytes()).map_while(|block| block.ok());
     let is_other_key = |key: &PrivateKeyDer<'static>| {
-        let chain = Vec::from_iter(certificate.map(|leaf| leaf.clone().into_owned()));
-        CertifiedKey::from_der(chain, key.clone_key(), &create_provider()).is_err()
+        certify_key(certificate.cloned().as_slice(), key.clone_key()).is_err()
     };
     let mut keys = Vec::from_iter(keys);
     if keys.len() > 1 {

@@ -25,7 +25,10 @@ pub(crate) struct Trust {
     root_pins: Vec<Option<PublicKeyPin>>,
     /// Whether the handshake accepts roots that `roots` lacks.
     has_removed_roots: bool,
+    /// The keys that the settings revoke.
     pub(crate) revoked_keys: HashSet<PublicKeyPin>,
+    /// The other keys that this node's name has revoked, according to its signed statements.
+    pub(crate) remembered_keys: HashSet<PublicKeyPin>,
 }
 
 impl Trust {
@@ -37,7 +40,12 @@ impl Trust {
             root_pins: ca_certificates.iter().map(|ca| compute_pin(ca).ok()).collect(),
             has_removed_roots: false,
             revoked_keys: HashSet::new(),
+            remembered_keys: HashSet::new(),
         })
+    }
+
+    pub(crate) fn is_revoked(&self, pin: &PublicKeyPin) -> bool {
+        self.revoked_keys.contains(pin) || self.remembered_keys.contains(pin)
     }
 
     /// Removes each root whose key `other` lacks, and returns whether there was one.
@@ -55,7 +63,7 @@ impl Trust {
 
     /// Returns whether every chain that `previous` accepts is still accepted.
     pub(crate) fn includes(&self, previous: &Self) -> bool {
-        self.revoked_keys.is_subset(&previous.revoked_keys)
+        self.revoked_keys.iter().chain(&self.remembered_keys).all(|pin| previous.is_revoked(pin))
             && previous.roots.roots.iter().all(|root| self.roots.roots.contains(root))
     }
 
@@ -63,11 +71,12 @@ impl Trust {
     pub(crate) fn may_be_revoked(&self, chain: &[CertificateDer<'_>]) -> bool {
         let chain_pins = chain.iter().map(|certificate| compute_pin(certificate).ok());
         let mut pins = chain_pins.chain(self.root_pins.iter().copied()).flatten();
-        self.has_removed_roots || pins.any(|pin| self.revoked_keys.contains(&pin))
+        self.has_removed_roots || pins.any(|pin| self.is_revoked(&pin))
     }
 
     /// Verifies `chain` at the current time as a handshake does, and also rejects revoked keys.
     pub(crate) fn verify_chain(&self, chain: &[CertificateDer<'_>], side: Side) -> Result<()> {
+        let chain = crate::relax_chain(chain);
         let (leaf, intermediates) =
             chain.split_first().ok_or(Error::IdentityCount { actual: 0 })?;
         let revoked_pin = std::cell::Cell::new(None);
@@ -82,7 +91,7 @@ impl Trust {
         };
         let leaf = EndEntityCert::try_from(leaf)?;
         let result = leaf.verify_for_usage(
-            crate::credentials::create_provider().signature_verification_algorithms.all,
+            crate::get_signature_algorithms().all,
             &self.roots.roots,
             intermediates,
             UnixTime::now(),
@@ -104,11 +113,12 @@ impl Trust {
         certificates
             .map(|certificate| Sha256::digest(certificate.subject_public_key_info()).into())
             .chain(root_pin)
-            .find(|pin| self.revoked_keys.contains(pin))
+            .find(|pin| self.is_revoked(pin))
     }
 }
 
 /// Returns the hash of the public key in a node's or a CA's `certificate`.
 pub fn compute_pin(certificate: &CertificateDer<'_>) -> Result<PublicKeyPin> {
-    Ok(Sha256::digest(EndEntityCert::try_from(certificate)?.subject_public_key_info()).into())
+    let certificate = crate::relax_policies(certificate);
+    Ok(Sha256::digest(EndEntityCert::try_from(&certificate)?.subject_public_key_info()).into())
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::task::AtomicWaker;
 use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -26,9 +27,9 @@ const RESUMPTION_REASON: &str = "this process was paused, or has resumed from a 
 #[derive(Debug)]
 pub struct VerifiedStream<S> {
     stream: S,
-    generation: u64,
-    tolerates_repeated_nonces: bool,
     rejection: Arc<Rejection>,
+    peer: Peer,
+    states: watch::Receiver<Arc<State>>,
     _watcher: AbortOnDropHandle<()>,
     _expiry: Option<Arc<Expiry>>,
 }
@@ -40,7 +41,17 @@ struct Rejection {
     writer: AtomicWaker,
 }
 
+impl Rejection {
+    fn reject_peer(&self, name: &str, error: &Error) {
+        self.reason.get_or_init(|| {
+            tracing::warn!(peer = name, %error, "closing a connection");
+            format!("`{name}` is no longer trusted: {error}")
+        });
+    }
+}
+
 /// The other end of a connection whose handshake succeeded.
+#[derive(Clone, Debug)]
 pub(crate) struct Peer {
     pub(crate) name: Arc<str>,
     pub(crate) side: Side,
@@ -53,6 +64,14 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    /// Fails if `state` revokes one of the peer's keys, or lacks its CA.
+    fn check_trust(&self, State { trust, .. }: &State) -> Result<()> {
+        if trust.may_be_revoked(&self.chain) || !trust.includes(&self.verified_state.trust) {
+            trust.verify_chain(&self.chain, self.side)?;
+        }
+        Ok(())
+    }
+
     async fn wait_for_rejection(&mut self, credentials: &Credentials) -> Error {
         let mut states = credentials.subscribe_to_state();
         let mut next_expiry = Expiry::find_earliest(&self.chain);
@@ -99,37 +118,28 @@ enum Direction {
 
 impl<S: Unpin> VerifiedStream<S> {
     /// Fails if `peer` has a revoked key.
-    pub(crate) fn new(stream: S, mut peer: Peer, credentials: &Credentials) -> Result<Self> {
-        let trust = &credentials.get_state().trust;
-        if trust.may_be_revoked(&peer.chain) || !trust.includes(&peer.verified_state.trust) {
-            trust.verify_chain(&peer.chain, peer.side)?;
-        }
+    pub(crate) fn new(stream: S, peer: Peer, credentials: &Credentials) -> Result<Self> {
+        let mut states = credentials.subscribe_to_state();
+        let state = states.borrow_and_update().clone();
+        peer.check_trust(&state)?;
         let expiry = Expiry::find_earliest(&peer.chain);
         let expiry = credentials.get_peer_expiries().record_expiry(&peer.name, expiry);
         let rejection = Arc::<Rejection>::default();
         let (shared, credentials) = (rejection.clone(), credentials.clone());
         let Peer { generation, tolerates_repeated_nonces, .. } = peer;
+        let mut watched_peer = peer.clone();
         let watch_peer = async move {
-            let reason = tokio::select! {
-                error = peer.wait_for_rejection(&credentials) => {
-                    tracing::warn!(peer = &*peer.name, %error, "closing a connection");
-                    format!("`{}` is no longer trusted: {error}", peer.name)
+            tokio::select! {
+                error = watched_peer.wait_for_rejection(&credentials) => shared.reject_peer(&watched_peer.name, &error),
+                () = follow_snapshot_guard(generation, tolerates_repeated_nonces, &shared.writer) => {
+                    let _ = shared.reason.set(RESUMPTION_REASON.into());
                 }
-                () = follow_snapshot_guard(generation, tolerates_repeated_nonces, &shared.writer) => RESUMPTION_REASON.into(),
-            };
-            let _ = shared.reason.set(reason);
+            }
             shared.reader.wake();
             shared.writer.wake();
         };
         let watcher = AbortOnDropHandle::new(tokio::spawn(watch_peer.in_current_span()));
-        Ok(Self {
-            stream,
-            generation,
-            tolerates_repeated_nonces,
-            rejection,
-            _watcher: watcher,
-            _expiry: expiry,
-        })
+        Ok(Self { stream, rejection, peer, states, _watcher: watcher, _expiry: expiry })
     }
 
     fn poll_operation<T>(
@@ -140,8 +150,15 @@ impl<S: Unpin> VerifiedStream<S> {
     ) -> Poll<io::Result<T>> {
         let guard = SnapshotGuard::get_instance();
         let current_generation = guard.check_generation();
-        if guard.has_ended(self.generation, self.tolerates_repeated_nonces) {
+        if guard.has_ended(self.peer.generation, self.peer.tolerates_repeated_nonces) {
             self.rejection.reason.get_or_init(|| RESUMPTION_REASON.into());
+        }
+        // The watcher may run later than a write that the frames behind a peer's statement have caused.
+        if self.states.has_changed().unwrap_or(false) {
+            let state = self.states.borrow_and_update().clone();
+            if let Err(error) = self.peer.check_trust(&state) {
+                self.rejection.reject_peer(&self.peer.name, &error);
+            }
         }
         if self.rejection.reason.get().is_none() {
             let is_suspended =

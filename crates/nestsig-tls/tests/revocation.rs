@@ -163,3 +163,121 @@ async fn damaged_ca_does_not_block_the_removal_of_another() {
         assert_eq!(open_connection(&client, &server).await.is_ok(), is_trusted);
     }
 }
+
+/// Delivers all that `sender` would send to `receiver` on a new link.
+fn send_statements(sender: &Credentials, receiver: &Credentials) {
+    for statement in sender.list_new_statements(&receiver.get_identity().name, &mut 0) {
+        receiver.receive_statement(&sender.get_identity().name, statement).unwrap();
+    }
+}
+
+async fn is_accepted(client: &Credentials, server: &Credentials) -> bool {
+    open_connection(client, server).await.is_ok()
+}
+
+#[tokio::test]
+async fn peer_returns_a_revocation_to_an_older_disk_with_any_key() {
+    let authority = TestAuthority::generate();
+    let [keeper, stolen] = ["keeper", "a"].map(|name| authority.issue_credentials(name));
+    let files = authority.issue_files("server");
+    let server = Credentials::load(&files).unwrap();
+    server.revoke_keys([stolen.get_identity().pin]);
+    send_statements(&server, &keeper);
+    let restarted_keeper = authority.issue_credentials("keeper");
+    restarted_keeper.load_statements(&keeper.encode_statements()).unwrap();
+
+    for restored in [Credentials::load(&files).unwrap(), authority.issue_credentials("server")] {
+        let (_stream, mut connection) = open_connection(&stolen, &restored).await.unwrap();
+        send_statements(&restarted_keeper, &restored);
+        // No other task has run since the statement arrived.
+        connection.write_u8(1).await.unwrap_err();
+        restored.replace(&Credentials::load(&files).unwrap());
+        assert!(!is_accepted(&stolen, &restored).await);
+    }
+}
+
+#[tokio::test]
+async fn old_statement_undoes_neither_a_revocation_nor_its_end() {
+    let authority = TestAuthority::generate();
+    let [early, late, client] =
+        ["keeper", "keeper", "a"].map(|name| authority.issue_credentials(name));
+    let files = authority.issue_files("server");
+    let load_server = || Credentials::load(&files).unwrap();
+    let server = load_server();
+    for is_revoked in [true, false, true] {
+        send_statements(&server, &early);
+        let settings = load_server();
+        settings.revoke_keys(is_revoked.then(|| client.get_identity().pin));
+        server.replace(&settings);
+        send_statements(&server, &late);
+        for keepers in [[&early, &late], [&late, &early]] {
+            let restored = load_server();
+            keepers.iter().for_each(|keeper| send_statements(keeper, &restored));
+            assert_eq!(is_accepted(&client, &restored).await, !is_revoked);
+        }
+    }
+}
+
+#[tokio::test]
+async fn revocations_before_and_after_a_restore_are_joined() {
+    let authority = TestAuthority::generate();
+    let [keeper, first, second] =
+        ["keeper", "a", "b"].map(|name| authority.issue_credentials(name));
+    let files = authority.issue_files("server");
+    for client in [&first, &second] {
+        let server = Credentials::load(&files).unwrap();
+        server.revoke_keys([client.get_identity().pin]);
+        send_statements(&server, &keeper);
+        send_statements(&keeper, &server);
+        send_statements(&server, &keeper);
+    }
+    let restored = Credentials::load(&files).unwrap();
+    send_statements(&keeper, &restored);
+    assert!(!is_accepted(&first, &restored).await && !is_accepted(&second, &restored).await);
+}
+
+#[tokio::test]
+async fn only_an_intact_statement_of_the_own_name_and_a_trusted_ca_revokes() {
+    let authority = TestAuthority::generate();
+    let [server, client] = ["server", "a"].map(|name| authority.issue_credentials(name));
+    let sign_revocation = |signer: Credentials| {
+        signer.revoke_keys([client.get_identity().pin]);
+        signer.list_new_statements("server", &mut 0).remove(0)
+    };
+    let mut damaged = sign_revocation(authority.issue_credentials("server")).to_vec();
+    *damaged.last_mut().unwrap() ^= 1;
+    for (statement, expected) in [
+        (damaged.into(), "its signature is wrong"),
+        (
+            sign_revocation(TestAuthority::generate().issue_credentials("server")),
+            "InvalidSignatureForPublicKey",
+        ),
+        (sign_revocation(authority.issue_credentials("other")), "got one for `other`"),
+        (Vec::new().into(), "found 0"),
+    ] {
+        let error = server.receive_statement("peer", statement).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    server.receive_statement("peer", sign_revocation(authority.issue_credentials("peer"))).unwrap();
+    assert!(is_accepted(&client, &server).await);
+}
+
+#[tokio::test]
+async fn stolen_key_cannot_lift_its_revocation_and_its_own_statement_ends_with_it() {
+    let authority = TestAuthority::generate();
+    let [server, restored, client] =
+        ["server", "server", "a"].map(|name| authority.issue_credentials(name));
+    let stolen_files = authority.issue_files("server");
+    let stolen = Credentials::load(&stolen_files).unwrap();
+    stolen.revoke_keys([stolen.get_identity().pin]);
+    stolen.replace(&Credentials::load(&stolen_files).unwrap());
+    stolen.revoke_keys([client.get_identity().pin]);
+    send_statements(&stolen, &server);
+    send_statements(&stolen, &restored);
+    assert!(!is_accepted(&client, &server).await);
+
+    server.revoke_keys([stolen.get_identity().pin]);
+    assert!(is_accepted(&client, &server).await);
+    send_statements(&server, &restored);
+    assert!(!is_accepted(&stolen, &restored).await);
+}

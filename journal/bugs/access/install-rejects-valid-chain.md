@@ -9,8 +9,10 @@ OpenSSL accepts both.
 
 **Cause** The ring provider has no ECDSA verifier with SHA-512. webpki processes no policies, so it must refuse that extension when it is critical.
 
-**Fix** Both are **open**. Acceptance needs another ECDSA implementation, or policy validation of our own, in every peer's handshake. Neither is a small change.
-The manual now states both limits, and the error lists the extensions that may be critical instead of `UnsupportedCriticalExtension`.
-It still does not identify the certificate. The scripts ask only for such a statement or error.
+**Fix** The RustCrypto curves, which the signer already links for its key file, verify ECDSA with SHA-512 and on P-521. webpki has no hook for extensions, so it gets a copy of
+the certificate in which `certificatePolicies` is not critical, and the signature algorithm restores that one byte. nestsig accepts every policy, so RFC 5280 gives the same result either way.
+A search for the extension's bytes was rejected: a holder could put them into its RSA modulus, and then change its key's pin without breaking the signature.
 
-**Tests** The scenario `install_rejects_valid_chain` requires those errors. It expects acceptance, so both cases are expected to fail.
+**Cost** The signer gains five crates for ECDSA. A critical `policyConstraints` is still refused. PostgreSQL's server certificates use the same code, without a test of their own.
+
+**Tests** `test_install_rejects_valid_chain.py`, which also signs through such a chain, and changes a signed byte.

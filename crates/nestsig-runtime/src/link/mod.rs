@@ -16,8 +16,8 @@ use nestsig_wire::MAX_FRAME_BYTES;
 use tonic::Status;
 
 use self::grpc::GrpcLink;
-pub(crate) use self::stream::STREAM_PROTOCOL;
-use self::stream::StreamLink;
+pub(crate) use self::stream::STREAM_PROTOCOLS;
+use self::stream::{STATEMENT_PROTOCOL, StreamLink};
 
 /// A link is reset when its unsent frames exceed this size.
 pub const MAX_QUEUED_BYTES: usize = 64 * 1024 * 1024;
@@ -43,7 +43,7 @@ pub(crate) enum LinkError {
     Protobuf(#[from] prost::DecodeError),
     #[error("expected compression flag 0, got {0}")]
     Compressed(u8),
-    #[error("expected message kind 0 to 3, got {0}")]
+    #[error("expected message kind 0 to 4, got {0}")]
     UnknownMessage(u8),
     #[error("expected a frame of at most {MAX_FRAME_BYTES} bytes, got {0}")]
     FrameTooLarge(usize),
@@ -68,16 +68,23 @@ enum Transport {
 
 pub(crate) struct Link {
     transport: Transport,
+    carries_statements: bool,
     has_received: bool,
     silent_interval_count: u32,
 }
 
+fn find_stream_protocol(negotiated: Option<&[u8]>) -> Option<&'static [u8]> {
+    STREAM_PROTOCOLS.iter().copied().find(|protocol| Some(*protocol) == negotiated)
+}
+
 impl Link {
     pub(crate) async fn open(stream: ClientStream) -> Result<Self, LinkError> {
-        Ok(Self::new(match stream.get_ref().1.alpn_protocol() {
-            Some(STREAM_PROTOCOL) => Transport::Stream(StreamLink::new(stream).into()),
-            _ => Transport::Grpc(GrpcLink::open(stream).await?.into()),
-        }))
+        let protocol = find_stream_protocol(stream.get_ref().1.alpn_protocol());
+        let transport = match protocol {
+            Some(_) => Transport::Stream(StreamLink::new(stream).into()),
+            None => Transport::Grpc(GrpcLink::open(stream).await?.into()),
+        };
+        Ok(Self::new(transport, protocol))
     }
 
     /// With a `rejection`, sends that status and fails.
@@ -85,22 +92,44 @@ impl Link {
         stream: ServerStream,
         rejection: Option<Status>,
     ) -> Result<Self, LinkError> {
-        let (transport, own_rejection) = match stream.get_ref().1.alpn_protocol() {
-            Some(STREAM_PROTOCOL) => (Transport::Stream(StreamLink::new(stream).into()), None),
-            _ => {
+        let protocol = find_stream_protocol(stream.get_ref().1.alpn_protocol());
+        let (transport, own_rejection) = match protocol {
+            Some(_) => (Transport::Stream(StreamLink::new(stream).into()), None),
+            None => {
                 let (link, rejection) = GrpcLink::accept(stream).await?;
                 (Transport::Grpc(link.into()), rejection)
             }
         };
-        let link = Self::new(transport);
+        let link = Self::new(transport, protocol);
         let Some(status) = rejection.or(own_rejection) else { return Ok(link) };
         let reason = status.message().to_owned();
         link.close(status).await;
         Err(LinkError::Rejected(reason))
     }
 
-    fn new(transport: Transport) -> Self {
-        Self { transport, has_received: true, silent_interval_count: 0 }
+    fn new(transport: Transport, protocol: Option<&[u8]>) -> Self {
+        let carries_statements = protocol == Some(STATEMENT_PROTOCOL);
+        Self { transport, carries_statements, has_received: true, silent_interval_count: 0 }
+    }
+
+    /// Queues a statement of revocations, if the peer's protocol has them.
+    pub(crate) fn queue_statement(&mut self, statement: Bytes) -> Result<(), LinkError> {
+        match &mut self.transport {
+            Transport::Stream(_) if statement.len() > MAX_FRAME_BYTES => {
+                tracing::error!("{}", LinkError::FrameTooLarge(statement.len()));
+                Ok(())
+            }
+            Transport::Stream(link) if self.carries_statements => link.queue_statement(statement),
+            _ => Ok(()),
+        }
+    }
+
+    /// Removes the statements that [`transfer_frames`](Self::transfer_frames) has received.
+    pub(crate) fn take_statements(&mut self) -> Vec<Bytes> {
+        match &mut self.transport {
+            Transport::Stream(link) => std::mem::take(&mut link.received_statements),
+            Transport::Grpc(_) => Vec::new(),
+        }
     }
 
     /// Queues `frame`. The next [`transfer_frames`](Self::transfer_frames) writes it.

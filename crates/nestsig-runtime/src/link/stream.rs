@@ -16,14 +16,18 @@ use tokio_util::io::poll_read_buf;
 
 use super::{LinkError, MAX_QUEUED_BYTES, QUEUE_ENTRY_BYTES};
 
-/// The name under which TLS negotiates this transport (ALPN).
-pub(crate) const STREAM_PROTOCOL: &[u8] = b"nestsig-link/1";
+/// The names under which TLS negotiates this transport (ALPN), by preference.
+pub(crate) const STREAM_PROTOCOLS: &[&[u8]] = &[STATEMENT_PROTOCOL, b"nestsig-link/1"];
+/// The version that has the message [`STATEMENT`].
+pub(super) const STATEMENT_PROTOCOL: &[u8] = b"nestsig-link/2";
 
 const FRAME: u8 = 0;
 const PING: u8 = 1;
 const PONG: u8 = 2;
 /// The last message. It has the reason as text.
 const CLOSE: u8 = 3;
+/// A signed statement of revocations.
+const STATEMENT: u8 = 4;
 /// The rest of a reason is dropped, since it is logged.
 const MAX_REASON_BYTES: usize = 1024;
 const HEADER_BYTES: usize = 4;
@@ -51,6 +55,7 @@ pub(super) struct StreamLink {
     header: [u8; HEADER_BYTES],
     header_length: usize,
     payload: Vec<u8>,
+    pub(super) received_statements: Vec<Bytes>,
 }
 
 impl StreamLink {
@@ -64,11 +69,16 @@ impl StreamLink {
             header: [0; HEADER_BYTES],
             header_length: 0,
             payload: Vec::new(),
+            received_statements: Vec::new(),
         }
     }
 
     pub(super) fn queue_frame(&mut self, frame: Bytes) -> Result<(), LinkError> {
         self.queue_message(FRAME, frame)
+    }
+
+    pub(super) fn queue_statement(&mut self, statement: Bytes) -> Result<(), LinkError> {
+        self.queue_message(STATEMENT, statement)
     }
 
     pub(super) fn queue_ping(&mut self) -> Result<(), LinkError> {
@@ -165,6 +175,7 @@ impl StreamLink {
                 FRAME => receive_frame(payload.into()),
                 PING => self.queue_message(PONG, Bytes::new())?,
                 PONG => {}
+                STATEMENT => self.received_statements.push(payload.into()),
                 CLOSE => {
                     let reason = &payload[..payload.len().min(MAX_REASON_BYTES)];
                     return Err(LinkError::EndedWithReason(String::from_utf8_lossy(reason).into()));
@@ -274,7 +285,7 @@ mod tests {
     #[test]
     fn invalid_or_final_message_ends_the_link() {
         let cases: [(&[u8], _); 4] = [
-            (&[9, 0, 0, 0], "expected message kind 0 to 3, got 9"),
+            (&[9, 0, 0, 0], "expected message kind 0 to 4, got 9"),
             (&[0, 255, 255, 255], "got 16777215"),
             (&[0, 0, 0, 2, 1], "closed by the peer"),
             (b"\x03\0\0\x03why", "closed by the peer: \"why\""),

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use nestsig_tls::{Credentials, Identity, PublicKeyPin, Target};
 use tonic::Status;
 
-use crate::link::STREAM_PROTOCOL;
+use crate::link::STREAM_PROTOCOLS;
 
 /// The identities that a node accepts, beyond a certificate from a trusted CA.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -61,7 +61,7 @@ impl AccessPolicy {
 
     /// Returns what the server at `address` must prove, or `None` if it may not be dialed.
     pub(super) fn get_target(&self, name: &str, address: &str) -> Option<Target> {
-        let target = Target::for_node(name, address).with_protocol(STREAM_PROTOCOL);
+        let target = Target::for_node(name, address).with_protocols(STREAM_PROTOCOLS);
         match &self.outbound_pins {
             Some(pins) => pins.get(address).map(|pin| target.with_pin(*pin)),
             None => Some(target),

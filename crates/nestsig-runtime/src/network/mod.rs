@@ -26,7 +26,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tonic::Status;
 use tracing::Instrument;
 
-use crate::link::{KEEPALIVE_INTERVAL, Link, LinkError, STREAM_PROTOCOL};
+use crate::link::{KEEPALIVE_INTERVAL, Link, LinkError, STREAM_PROTOCOLS};
 use crate::timeline::{Timeline, Transfer};
 pub use access::{AccessPolicy, OwnerIdentity};
 
@@ -55,12 +55,14 @@ impl From<PeerId> for LinkKey {
     }
 }
 
-/// A link on its way from the task that performed its handshake, or links that a worker returns.
+/// A link on its way from the task that performed its handshake, links that a worker returns, or a change that
+/// every link must send.
 enum NewLink {
     Connected { peer: PeerId, task_id: tokio::task::Id, was_unreachable: bool },
     Inbound { peer: Identity, link: Link },
     Outbound { peer: PeerId, task_id: tokio::task::Id, link: Link },
     Returned(Vec<LentLink>),
+    StatementsChanged,
 }
 
 #[derive(Default)]
@@ -81,6 +83,7 @@ pub(crate) struct Network {
     policy: watch::Sender<AccessPolicy>,
     acceptor: Option<AbortOnDropHandle<()>>,
     _expiry_warnings: AbortOnDropHandle<()>,
+    _statement_watcher: AbortOnDropHandle<()>,
     dialers: FxHashMap<PeerId, Dialer>,
     new_link_sender: mpsc::UnboundedSender<NewLink>,
     new_link_receiver: mpsc::UnboundedReceiver<NewLink>,
@@ -109,7 +112,7 @@ impl Network {
         let policy = watch::Sender::new(policy);
         let (new_link_sender, new_link_receiver) = mpsc::unbounded_channel();
         let acceptor = listener.map(|listener| {
-            let listener = listener.with_protocol(STREAM_PROTOCOL);
+            let listener = listener.with_protocols(STREAM_PROTOCOLS);
             let task = acceptor::accept_links(
                 listener,
                 credentials.clone(),
@@ -121,7 +124,16 @@ impl Network {
         let mut keepalive = tokio::time::interval(KEEPALIVE_INTERVAL);
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let expiry_warnings = credentials.clone().log_expiry_warnings().in_current_span();
+        let (mut changes, sender) =
+            (credentials.subscribe_to_statements(), new_link_sender.clone());
+        let watch_statements = async move {
+            loop {
+                changes.wait_for_change().await;
+                let _ = sender.send(NewLink::StatementsChanged);
+            }
+        };
         Self {
+            _statement_watcher: AbortOnDropHandle::new(tokio::spawn(watch_statements)),
             _expiry_warnings: AbortOnDropHandle::new(tokio::spawn(expiry_warnings)),
             credentials,
             policy,
@@ -179,7 +191,7 @@ impl Network {
             let (start_time, earlier_byte_count) =
                 (self.timeline.start_event(), self.received.byte_count);
             let is_owner = link.is_owner;
-            let result = link.transfer_frames(|frame| {
+            let result = link.transfer_frames(&self.credentials, |frame| {
                 self.received.count_frame(frame.len());
                 self.events.push_back(match key {
                     LinkKey::Inbound(link) if is_owner => {
@@ -378,6 +390,9 @@ impl Network {
                     self.events.push_back(Event::OutboundOpened { peer });
                 }
             }
+            NewLink::StatementsChanged => {
+                self.links.values_mut().for_each(|link| link.push_statements(&self.credentials));
+            }
             NewLink::Returned(links) => {
                 for lent in links {
                     let key = lent.waker.key;
@@ -405,7 +420,9 @@ impl Network {
     fn insert_link(&mut self, key: LinkKey, peer_name: Arc<str>, is_owner: bool, link: Link) {
         tracing::info!(peer = &*peer_name, address = self.get_dialed_address(key), "link opened");
         let waker = LinkWaker::new(key, self.schedule.clone());
-        self.links.insert(key, OpenLink::new(link, peer_name, is_owner, waker));
+        let mut link = OpenLink::new(link, peer_name, is_owner, waker);
+        link.push_statements(&self.credentials);
+        self.links.insert(key, link);
     }
 
     fn check_liveness(&mut self) {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use nestsig_tls::Credentials;
 use nestsig_wire::outbox::SplicedFrame;
 
 use super::schedule::LinkWaker;
@@ -16,6 +17,9 @@ pub(super) struct OpenLink {
     link: Option<Link>,
     /// The frames that `link` has not been given.
     new_frames: Vec<SplicedFrame>,
+    /// The statements of revocations that `link` has not been given.
+    new_statements: Vec<Bytes>,
+    statement_version: u64,
     pub(super) peer_name: Arc<str>,
     /// Whether the link is from the node's owner. The machine gets no event for such a link.
     pub(super) is_owner: bool,
@@ -45,7 +49,15 @@ impl OpenLink {
         waker: Arc<LinkWaker>,
     ) -> Self {
         waker.schedule_link();
-        Self { link: Some(link), new_frames: Vec::new(), peer_name, is_owner, waker }
+        Self {
+            link: Some(link),
+            new_frames: Vec::new(),
+            new_statements: Vec::new(),
+            statement_version: 0,
+            peer_name,
+            is_owner,
+            waker,
+        }
     }
 
     /// Returns the link with its frames queued, unless it is lent or they do not fit.
@@ -56,7 +68,8 @@ impl OpenLink {
 
     /// Returns how many bytes a worker could write.
     pub(super) fn count_new_bytes(&self) -> usize {
-        self.new_frames.iter().filter(|_| self.link.is_some()).map(SplicedFrame::byte_count).sum()
+        let is_lendable = self.link.is_some() && self.new_statements.is_empty();
+        self.new_frames.iter().filter(|_| is_lendable).map(SplicedFrame::byte_count).sum()
     }
 
     pub(super) fn push_frame(&mut self, frame: SplicedFrame) {
@@ -64,14 +77,30 @@ impl OpenLink {
         self.new_frames.push(frame);
     }
 
+    /// Queues the statements of revocations that the peer has not been sent on this link.
+    pub(super) fn push_statements(&mut self, credentials: &Credentials) {
+        self.waker.schedule_link();
+        self.new_statements
+            .extend(credentials.list_new_statements(&self.peer_name, &mut self.statement_version));
+    }
+
+    /// The peer's statements take effect before the machine sees a frame that followed them.
     pub(super) fn transfer_frames(
         &mut self,
+        credentials: &Credentials,
         receive_frame: impl FnMut(Bytes),
     ) -> Result<(), LinkError> {
         let Some(link) = &mut self.link else { return Ok(()) };
         // The link is still scheduled, which keeps `h2` from waking the running driver.
+        self.new_statements.drain(..).try_for_each(|statement| link.queue_statement(statement))?;
         queue_frames(link, &mut self.new_frames)?;
-        link.transfer_frames(&self.waker.begin_poll(), receive_frame)
+        let result = link.transfer_frames(&self.waker.begin_poll(), receive_frame);
+        for statement in link.take_statements() {
+            if let Err(error) = credentials.receive_statement(&self.peer_name, statement) {
+                tracing::warn!(peer = &*self.peer_name, %error, "ignoring a statement of revocations");
+            }
+        }
+        result
     }
 
     pub(super) fn check_liveness(&mut self) -> Result<(), LinkError> {

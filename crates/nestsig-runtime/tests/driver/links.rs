@@ -112,7 +112,8 @@ async fn standard_grpc_client_receives_the_last_frame_and_the_close_reason() {
 async fn node_prefers_the_stream_transport_and_sends_its_close_reason() {
     let authority = TestAuthority::generate();
     let mut child = TestNode::start(&authority, "child");
-    let target = Target::for_node("child", &child.get_address()).with_protocol(b"nestsig-link/1");
+    let target =
+        Target::for_node("child", &child.get_address()).with_protocols(&[b"nestsig-link/1"]);
     let mut stream =
         nestsig_tls::connect(&authority.issue_credentials("parent"), &target).await.unwrap();
     stream.write_all(b"\0\0\0\x07request").await.unwrap();

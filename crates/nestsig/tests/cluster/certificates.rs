@@ -44,7 +44,7 @@ fn certificates_that_peers_reject_are_refused() {
         "openssl req -new -key b/tls.key -subj /CN=issuer -days 365 -CA ca/ca.crt -CAkey ca/ca.key -out issuer.crt\n".into(),
         build_issue_command("server", "extendedKeyUsage=serverAuth", ""),
         build_issue_command("authority", "basicConstraints=CA:TRUE", ""),
-        build_issue_command("sha512", "", "-sha512"),
+        build_issue_command("sha1", "", "-sha1"),
         build_issue_command("leaf", "", "-CA issuer.crt -CAkey b/tls.key"),
         "cp -a a manual; cp server.crt manual/tls.crt".into(),
     ];
@@ -56,7 +56,7 @@ fn certificates_that_peers_reject_are_refused() {
             (&format!("{install} server.crt"), "lacks serverAuth or clientAuth"),
             ("nestsig config check manual/config.toml", "lacks serverAuth or clientAuth"),
             (&format!("{install} authority.crt"), "got CA:TRUE"),
-            (&format!("{install} sha512.crt"), "expected the issuer to sign with"),
+            (&format!("{install} sha1.crt"), "expected the issuer to sign with"),
             (&format!("{install} leaf.crt"), "intermediate certificate is missing"),
             ("nestsig certificate revoke --dir a --certificate a.crt", "new key first"),
             ("nestsig certificate request --dir a --host b.nestsig.internal", "--host"),
