@@ -31,9 +31,5 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Stores | Witnesses that `--replace-witnesses` has replaced can accept an older copy if they keep running. A repeated `store recover` ignores a different prefix or a later cutoff. A failing `backup --base` can create a new `backup.key`. |
 | Stores | A witness whose newer slot is damaged starts one save stale. A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |
 | Checkers | `overload_keeps_the_throughput_wherever_the_bottleneck_is` fails with some other seeds, so a new random draw can break it. |
-| Access | Against a signer of `21bc6881`, `freeze` advises a repeat that cannot succeed. |
 | Stores | A purge stops if damage hits a table file's unique ID. |
 | Stores | PostgreSQL keeps erased signatures unencrypted in its dead rows, WAL and archives until the operator removes them. |
-| Clients | `tree export --format xpub` prints a bare xpub, from which some wallets derive unspendable addresses. |
-| Clients | `psbt sign` does not sign `musig()` inputs, and its error asks for `--channel` even if that was given. |
-| Clients | While a cluster file's `trees` is empty or absent, `sign` trusts the coordinator's keys instead of refusing. |

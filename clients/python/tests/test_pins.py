@@ -9,13 +9,17 @@ import nestsig
 from conftest import GENERATOR, TIMEOUT_MS, DevCluster
 
 
-def test_offline_keys_equal_those_of_the_coordinator(cluster: DevCluster) -> None:
+def test_offline_keys_equal_those_of_the_coordinator(
+    cluster: DevCluster, client: nestsig.Client
+) -> None:
     config = cluster.config
-    with pytest.warns(UserWarning, match="no tree is pinned"):
-        client = nestsig.Client(dataclasses.replace(config, trees=None))
-    with client:
-        key = client.get_key("main", channel=7, taproot="bip86")
-        funding_key = client.get_funding_key("main", channel=7)
+    key = client.get_key("main", channel=7, taproot="bip86")
+    funding_key = client.get_funding_key("main", channel=7)
+    with (
+        nestsig.Client(dataclasses.replace(config, trees=None)) as unpinned_client,
+        pytest.raises(nestsig.InvalidRequestError, match="do not pin it"),
+    ):
+        unpinned_client.sign("unpinned", tree="main", message=b"")
     assert config.derive_key("main", channel=7, taproot="bip86") == key
     assert config.derive_funding_key("main", channel=7) == funding_key
     with pytest.raises(nestsig.InvalidRequestError, match="do not pin it"):

@@ -80,7 +80,7 @@ pub struct Client {
     submissions: mpsc::UnboundedSender<Box<Submission>>,
     permits: Arc<Semaphore>,
     credentials: Arc<CredentialSource>,
-    pins: Option<Arc<TreePins>>,
+    pins: Arc<TreePins>,
     verifies_replies: bool,
     timeout_ms: Option<u32>,
     coordinator_count: usize,
@@ -135,7 +135,7 @@ impl Client {
         let (submissions, receiver) = mpsc::unbounded_channel();
         tokio::spawn(driver.run(receiver));
         let permits = Arc::new(Semaphore::new(options.max_pending_call_count as usize));
-        let pins = cluster.trees.clone().map(Arc::new);
+        let pins = Arc::new(cluster.trees.clone().unwrap_or_default());
         let ClientOptions { verifies_replies, timeout_ms, .. } = *options;
         Ok(Self {
             submissions,
@@ -174,15 +174,14 @@ impl Client {
         self.timeout_ms
     }
 
-    /// Returns the cluster file's pins.
+    /// Returns the cluster file's pins, unless it has none.
     pub fn get_pins(&self) -> Option<&TreePins> {
-        self.pins.as_deref()
+        Some(&*self.pins).filter(|pins| !pins.is_empty())
     }
 
     /// Returns whether the keys of `tree` are verified against a pin.
     pub fn is_pinned(&self, tree: &str) -> bool {
-        self.verifies_replies
-            && self.pins.as_ref().is_some_and(|pins| pins.get_top_node(tree).is_ok())
+        self.verifies_replies && self.pins.get_top_node(tree).is_ok()
     }
 
     /// Describes each of the client's certificates that expires soon.
@@ -212,7 +211,7 @@ impl Client {
     }
 
     fn create_expectation(&self, request: &Request) -> Result<Option<Arc<Expectation>>> {
-        if self.verifies_replies { Expectation::new(request, self.pins.as_ref()) } else { Ok(None) }
+        if self.verifies_replies { Expectation::new(request, &self.pins) } else { Ok(None) }
     }
 
     fn submit_with_expectation(

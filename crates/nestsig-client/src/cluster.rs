@@ -16,7 +16,7 @@ pub struct ClusterFile {
     pub coordinators: Vec<CoordinatorUrls>,
     /// The client's credentials.
     pub client_tls: ClientTls,
-    /// The pinned trees. Without this field, the client trusts the coordinators' keys.
+    /// The pinned trees. Without this field, none is pinned.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trees: Option<TreePins>,
     /// Each signer's 33-byte public key in hex, by name.

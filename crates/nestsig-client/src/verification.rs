@@ -27,17 +27,16 @@ pub(crate) struct Expectation {
 
 impl Expectation {
     /// Returns `None` if the reply has nothing to check. Fails if `request` needs a missing pin.
-    pub(crate) fn new(
-        request: &Request,
-        pins: Option<&Arc<TreePins>>,
-    ) -> Result<Option<Arc<Self>>, Error> {
+    pub(crate) fn new(request: &Request, pins: &Arc<TreePins>) -> Result<Option<Arc<Self>>, Error> {
         let pins = match request {
             Request::GetSession(_) | Request::EraseSession(_) | Request::GetNonceEpoch(_) => {
                 return Ok(None);
             }
-            // A new client can test its set-up before its first pin. It gets no key to fund.
-            Request::Sign(_) => pins.filter(|pins| !pins.is_empty()),
-            _ => pins,
+            // The caller's key takes the role of a pin.
+            Request::Sign(request) if pins.is_empty() && request.expected_public_key.is_some() => {
+                None
+            }
+            _ => Some(pins),
         };
         if let Some((pins, tree)) = pins.zip(request.get_tree()) {
             let _guard = delay_fork();

@@ -28,6 +28,8 @@ const FREEZE_QUERY: &str = "list-witnesses";
 const UNFREEZE_QUERY: &str = "list-refusing-witnesses";
 /// Precedes their names.
 const PENDING_PREFIX: &str = "pending: ";
+/// Precedes them at a signer of 21bc6881, whose freeze no upgraded witness saves.
+const UNSAVED_PREFIX: &str = "unsaved: ";
 
 /// Returns `None` if `frame` is no query, and an error that names the witnesses if there are any.
 pub(crate) fn answer_record_query(signer: &Signer, frame: &[u8]) -> Option<Result<(), String>> {
@@ -52,6 +54,8 @@ enum Confirmation {
     None,
     /// It has applied the request, but a witness has not saved that.
     Replica,
+    /// It has applied the request, and needs an upgrade before its witnesses save that.
+    OldReplica,
     Complete,
 }
 
@@ -104,6 +108,11 @@ pub(crate) async fn freeze_replicas(arguments: FreezeArguments) -> Result<()> {
         local_result != Confirmation::None,
         "the replica of {} did not confirm",
         config_path.display()
+    );
+    ensure!(
+        local_result != Confirmation::OldReplica && !results.contains(&Confirmation::OldReplica),
+        "the replicas are frozen, but restoring one can lift that, since the witnesses save no freeze of a signer \
+         of release 21bc6881: keep its file `frozen`, upgrade its witnesses and then the signer, and run the command again"
     );
     ensure!(
         local_result == Confirmation::Complete && !results.contains(&Confirmation::Replica),
@@ -196,8 +205,8 @@ impl Replica {
             return Confirmation::None;
         }
         if let Some(address) = self.get_address()
-            && let result @ (Confirmation::Replica | Confirmation::Complete) =
-                self.send_request(&address).await
+            && let result = self.send_request(&address).await
+            && result != Confirmation::None
             && self.is_marker_updated()
         {
             return result;
@@ -239,8 +248,12 @@ impl Replica {
         if let Some(query) = query
             && let Some(names) = self.wait_for_witnesses(address, query).await
         {
+            let (names, result) = match names.strip_prefix(UNSAVED_PREFIX) {
+                Some(names) => (names, Confirmation::OldReplica),
+                None => (&*names, Confirmation::Replica),
+            };
             eprintln!("{address}: not saved by the witnesses {names}");
-            return Confirmation::Replica;
+            return result;
         }
         Confirmation::Complete
     }

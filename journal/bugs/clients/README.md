@@ -50,6 +50,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [A reused tree name made a pinned client discard true replies](reused-tree-name-blocks-pinned-release.md)
 - [`status` confuses reordered replicas](status-confuses-reordered-replicas.md)
 - [`status` showed one parent replica's view](status-hides-link-of-first-group-replica.md)
+- [Clients and commands gave unsafe results or wrong advice](unpinned-client-trusts-coordinator.md)
 - [The watcher kept failing on an untracked ID](watcher-fails-after-untracking.md)
 - [One coordinator's rejection ended a watcher](watcher-fails-on-one-rejection.md)
 - [The watcher ignored a reservation of another tree](watcher-ignores-reservation-of-other-tree.md)

@@ -1,8 +1,7 @@
 """Expected: with `"trees": {}`, which `nestsig init client` writes, Python warns that `sign` is
 unverified, or refuses the call.
 
-docs/clients.md: "While `trees` is empty, `sign` works as in the next row", where "the CLI and
-Python warn". With `--control` the cluster file has no `trees`.
+With `--control` the cluster file has no `trees`.
 """
 
 import json

@@ -40,9 +40,6 @@ class AsyncClient:
         self._runner: AsyncRunner | BlockingRunner = AsyncRunner(self._connection)
         for warning in self._connection.list_expiry_warnings():
             warnings.warn(warning, stacklevel=2)
-        if not cluster.trees:
-            message = "no tree is pinned, so keys from the coordinators are unverified"
-            warnings.warn(f"{message}; see `nestsig pin`", stacklevel=2)
 
     async def __aenter__(self) -> Self:
         return self

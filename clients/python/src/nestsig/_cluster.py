@@ -20,7 +20,7 @@ class Cluster:
     certificate: str | Path
     key: str | Path
     trees: Mapping[str, Sequence[str]] | None = None
-    """Each tree's top-level keys in hex. With `None`, the client trusts the coordinators' keys."""
+    """Each tree's top-level keys in hex. Calls for any other tree are rejected."""
     revoked_keys: Sequence[str] = ()
     """The hashes, in hex, of the TLS keys that no coordinator may use any more."""
     path: Path | None = field(default=None, compare=False)

@@ -168,7 +168,9 @@ async fn unlisted_client_gets_unauthorized_from_its_calls() {
     let server = Server::start().await;
     server.api.set_clients(&[]);
     let client = Client::connect(&server.cluster).await.unwrap();
-    let error = client.sign(build_request(vec![1])).await.unwrap_err();
+    let expected_public_key = Some(vec![1; 32].into());
+    let request = SignRequest { expected_public_key, ..build_request(vec![1]) };
+    let error = client.sign(request).await.unwrap_err();
     assert_eq!(error.code(), ErrorCode::Unauthorized);
     assert!(error.message.contains("`wallet`"), "{error}");
 }

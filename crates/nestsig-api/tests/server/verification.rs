@@ -108,7 +108,10 @@ async fn one_wrong_signature_fails_only_its_own_call_even_without_pins() {
     let client = connect_client(&server, None).await;
     let messages = (0..300).map(|index| if index == 77 { "other" } else { "pay" });
     let expected_public_key = Some(vec![1; 32].into());
-    let requests = messages.map(build_payment);
+    let requests = messages.map(|message| SignRequest {
+        expected_public_key: Some(create_key(9).to_x_only_bytes().to_vec().into()),
+        ..build_payment(message)
+    });
     let requests = requests.chain([SignRequest { expected_public_key, ..build_payment("pay") }]);
     let results = join_all(requests.map(|request| client.sign(request))).await;
     let failed_indexes: Vec<_> = (0..=300).filter(|index| results[*index].is_err()).collect();
@@ -120,7 +123,11 @@ async fn tree_without_a_pin_is_rejected_locally() {
     let server = Server::start().await;
     let pinned = connect_client(&server, Some(create_pins())).await;
     let new = connect_client(&server, Some(TreePins::default())).await;
+    let unpinned = connect_client(&server, None).await;
     for error in [
+        new.sign(build_payment("pay")).await.unwrap_err(),
+        unpinned.sign(build_payment("pay")).await.unwrap_err(),
+        unpinned.get_key("main", None, None).await.unwrap_err(),
         pinned.sign(SignRequest { tree: "other".into(), ..Default::default() }).await.unwrap_err(),
         new.get_key("main", None, None).await.unwrap_err(),
         new.reserve_nonce("a", "main", 7).await.unwrap_err(),

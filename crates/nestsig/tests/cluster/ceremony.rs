@@ -398,10 +398,11 @@ fn test_networks_export_the_same_key_as_a_tpub() {
         workspace.run_script(".", &script).unwrap().trim().to_owned()
     };
     assert!(export_key("descriptor 2>&1").contains("XPUB/0/i"));
-    let xpub = export_key("xpub").parse().unwrap();
+    let refusal = export_key("xpub 2>&1 || echo refused");
+    assert!(refusal.ends_with("use --format descriptor\nrefused"), "{refusal}");
+    let xpub = export_key("descriptor").split(['(', '/']).nth(1).unwrap().parse().unwrap();
     let tpub = bitcoin::bip32::Xpub { network: bitcoin::NetworkKind::Test, ..xpub };
     for network in ["testnet", "signet", "regtest"] {
-        assert_eq!(export_key(&format!("xpub --network {network}")), tpub.to_string());
         let descriptor = export_key(&format!("descriptor --network {network}"));
         assert!(descriptor.starts_with(&format!("tr({tpub}/*)#")), "{descriptor}");
     }

@@ -51,8 +51,7 @@ async fn pin_migrates_a_cluster_file_and_then_derives_the_same_keys_offline() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &["--allow-counterparty"]).await;
     let path = cluster.get_cluster_path();
     let mut document: Value = std::fs::read_to_string(&path).unwrap().parse().unwrap();
-    let top_keys = document.as_object_mut().unwrap().remove("trees").unwrap()["main"].take();
-    std::fs::write(&path, document.to_string()).unwrap();
+    let top_keys = document["trees"]["main"].take();
     let read_keys = async || {
         [
             run_json(&cluster, "key --tree main --channel 7 --funding").await,
@@ -61,13 +60,17 @@ async fn pin_migrates_a_cluster_file_and_then_derives_the_same_keys_offline() {
     };
     let coordinator_keys = read_keys().await;
     let key = coordinator_keys[1]["public_key"].as_str().unwrap();
-    for (option, expected) in
-        [(String::new(), false), (format!(" --expected-public-key {key}"), true)]
-    {
-        let sign = format!(
-            "sign --tree main --channel 7 --taproot bip86 --message 00 --timeout-ms 30000{option}"
-        );
-        assert_eq!(run_json(&cluster, &sign).await["verified"], expected);
+    let sign = "sign --tree main --channel 7 --taproot bip86 --message 00 --timeout-ms 30000";
+    for has_empty_trees in [true, false] {
+        document["trees"] = json!({});
+        document.as_object_mut().unwrap().retain(|name, _| has_empty_trees || name != "trees");
+        std::fs::write(&path, document.to_string()).unwrap();
+        for command in [sign, "key --tree main", "nonce reserve --tree main --channel 7"] {
+            let error = cluster.run_cli(&command.split(' ').collect::<Vec<_>>()).await.unwrap_err();
+            assert!(format!("{error:#}").contains("see `nestsig pin`"), "{command}: {error:#}");
+        }
+        let session = run_json(&cluster, &format!("{sign} --expected-public-key {key}")).await;
+        assert_eq!(session["verified"], true);
     }
 
     let pin_keys = async |keys: Value| {

@@ -168,6 +168,15 @@ async fn unusual_inputs_are_skipped_or_need_an_option() {
     assert_refused(&cluster, &psbt, "input 0: expected a witness_utxo").await;
     let foreign = build_sweep(&mut create_wallet(&cluster, "tr(XPUB/5/*)", 2), 500);
     assert_refused(&cluster, &foreign, "can spend none of the inputs").await;
+    let mut musig = foreign.clone();
+    let key = bitcoin::psbt::raw::Key { type_value: 0x1a, key: vec![2; 33] };
+    musig.inputs[1].unknown.insert(key, vec![2; 66]);
+    for (psbt, expected) in [(foreign, "of the channels [7]"), (musig, "input 1 has a musig() key")]
+    {
+        let error = sign_file(&cluster, psbt.serialize(), "--channel 7").await.unwrap_err();
+        let message = format!("{error:#}");
+        assert!(message.contains(expected) && !message.contains("or --channel"), "{message}");
+    }
 }
 
 #[tokio::test]

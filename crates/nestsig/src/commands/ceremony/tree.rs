@@ -44,9 +44,10 @@ pub(crate) enum Command {
 pub(crate) enum ExportFormat {
     /// The 33-byte aggregate key in hex.
     Key,
-    /// The BIP-328 extended public key, whose child i is channel i.
+    /// Only fails, with the reason.
+    #[value(hide = true)]
     Xpub,
-    /// The output descriptor tr(XPUB/*).
+    /// The output descriptor tr(XPUB/*), whose index i is channel i.
     Descriptor,
 }
 
@@ -73,7 +74,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let xpub = tree_key.to_xpub();
             let extended_key =
                 if network == Network::Mainnet { xpub } else { convert_to_tpub(&xpub)? };
-            if !matches!(format, ExportFormat::Key) {
+            if matches!(format, ExportFormat::Descriptor) {
                 print_warning(
                     "the tree signs only for XPUB/i. Funds at XPUB/0/i or XPUB/1/i, which some \
                      wallets derive, are unspendable. Before you fund an address, compare its key \
@@ -82,7 +83,10 @@ pub(crate) fn run(command: Command) -> Result<()> {
             }
             match format {
                 ExportFormat::Key => print_line(tree_key.key()),
-                ExportFormat::Xpub => print_line(extended_key),
+                ExportFormat::Xpub => anyhow::bail!(
+                    "--format xpub: wallets derive XPUB/0/i from a bare xpub, and the tree cannot spend \
+                     those addresses; use --format descriptor"
+                ),
                 ExportFormat::Descriptor => print_line(build_output_descriptor(&extended_key)),
             }
         }

@@ -2,7 +2,7 @@
 
 use nestsig_client::{ClusterFile, Taproot};
 
-use super::{CommonArguments, warn_unless_pinned};
+use super::CommonArguments;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -31,18 +31,10 @@ pub(super) struct SelectorArguments {
 pub(super) fn run(Arguments { common, selector, funding }: Arguments) -> anyhow::Result<()> {
     let SelectorArguments { tree, channel, taproot } = selector;
     let funding_channel = channel.filter(|_| funding);
-    if let Some(pins) = ClusterFile::load(&common.cluster)?.trees {
-        let print_key = || match funding_channel {
-            Some(channel) => common.print_fields(pins.derive_funding_key(&tree, channel)?),
-            None => common.print_fields(pins.derive_key(&tree, channel, taproot)?),
-        };
-        return common.print_api_error(print_key());
-    }
-    common.run_with_client(async |client| {
-        warn_unless_pinned(&client, &tree);
-        match funding_channel {
-            Some(channel) => common.print_fields(client.get_funding_key(&tree, channel).await?),
-            None => common.print_fields(client.get_key(&tree, channel, taproot).await?),
-        }
-    })
+    let pins = ClusterFile::load(&common.cluster)?.trees.unwrap_or_default();
+    let print_key = || match funding_channel {
+        Some(channel) => common.print_fields(pins.derive_funding_key(&tree, channel)?),
+        None => common.print_fields(pins.derive_key(&tree, channel, taproot)?),
+    };
+    common.print_api_error(print_key())
 }

@@ -154,7 +154,7 @@ async fn wait_for_name_lookup(cluster: &ClusterFile) {
 fn warn_unless_pinned(client: &Client, tree: &str) {
     if !client.is_pinned(tree) {
         print_warning(format!(
-            "tree {tree:?} is not pinned, so its keys are unverified; see `nestsig pin`"
+            "tree {tree:?} is not pinned, so its keys are omitted; see `nestsig pin`"
         ));
     }
 }

@@ -73,7 +73,6 @@ pub(super) fn run(mut command: Command) -> Result<()> {
     let options = ClientOptions { waits_for_connection, ..ClientOptions::default() };
     arguments.common.run_with_options(options, async |client| match &command {
         Command::Reserve { tree, channel, .. } => {
-            warn_unless_pinned(&client, tree);
             let reservations = nonce_ids.into_iter().map(|nonce_id| (nonce_id, *channel));
             arguments.print_results(client.reserve_nonces(tree, reservations.collect()).await)
         }

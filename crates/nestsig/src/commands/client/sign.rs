@@ -5,7 +5,7 @@ use nestsig_client::{Bytes, CounterpartySignRequest, Request, Response, Session,
 
 use super::key::SelectorArguments;
 use super::message::{MessageArguments, parse_hex};
-use super::{CommonArguments, SessionContext, warn_unless_pinned};
+use super::{CommonArguments, SessionContext};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -113,7 +113,6 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
         let Response::Session(session) = response else {
             anyhow::bail!("expected a session, got {response:?}")
         };
-        warn_unless_pinned(&client, &arguments.selector.tree);
         let verified = (has_expected_key && session.signature.is_some())
             || client.is_pinned(&arguments.selector.tree);
         arguments.common.print_fields(Output { session_id, verified, session })

@@ -6,7 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use bitcoin::bip32::ChildNumber;
 use bitcoin::hashes::Hash;
 use bitcoin::{Psbt, TapNodeHash, TapSighashType, TxOut, psbt};
-use nestsig_client::{Client, GetKeyRequest, Request, Response, Taproot, TreePins};
+use nestsig_client::{Taproot, TreePins};
+
+/// The key type in BIP-373.
+const PSBT_IN_MUSIG2_PARTICIPANT_PUBKEYS: u8 = 0x1a;
 
 pub(super) struct OwnInput {
     pub(super) index: usize,
@@ -50,8 +53,8 @@ pub(super) fn get_output_key(output: &TxOut) -> &[u8] {
 
 /// The PSBT's derivation paths only suggest channels. An input is the tree's if the key that one of
 /// them selects is that of its spent output.
-pub(super) async fn find_own_inputs(
-    client: &Client,
+pub(super) fn find_own_inputs(
+    pins: &TreePins,
     tree: &str,
     extra_channels: &[u32],
     psbt: &Psbt,
@@ -66,13 +69,11 @@ pub(super) async fn find_own_inputs(
             channels.map(Some).chain([None]).map(|channel| (channel, input.tap_merkle_root)),
         );
     }
-    let requests = selectors.iter().map(|&(channel, merkle_root)| GetKeyRequest {
-        tree: tree.into(),
-        channel,
-        taproot: Some(convert_merkle_root(merkle_root)),
-    });
-    let keys = fetch_keys(client, requests).await?;
-    let selectors_by_key: HashMap<_, _> = keys.into_iter().zip(selectors).collect();
+    let mut selectors_by_key = HashMap::new();
+    for selector @ (channel, merkle_root) in selectors {
+        let key = pins.derive_key(tree, channel, Some(convert_merkle_root(merkle_root)))?;
+        selectors_by_key.insert(key.public_key, selector);
+    }
 
     let mut own_inputs = Vec::new();
     for (index, input) in inputs {
@@ -91,24 +92,12 @@ pub(super) async fn find_own_inputs(
     Ok(own_inputs)
 }
 
-/// With pins, another wallet's derivation paths never reach the coordinator, which would reject a
-/// channel outside the client's ranges.
-async fn fetch_keys(
-    client: &Client,
-    requests: impl Iterator<Item = GetKeyRequest>,
-) -> Result<Vec<nestsig_client::Bytes>> {
-    let derive_key = |pins: &TreePins, request: GetKeyRequest| {
-        Ok(pins.derive_key(&request.tree, request.channel, request.taproot)?.public_key)
+/// Returns the first input that is not final and has a `musig()` key.
+pub(super) fn find_musig_input(psbt: &Psbt) -> Option<usize> {
+    let has_participants = |input: &psbt::Input| {
+        input.unknown.keys().any(|key| key.type_value == PSBT_IN_MUSIG2_PARTICIPANT_PUBKEYS)
     };
-    if let Some(pins) = client.get_pins() {
-        return requests.map(|request| derive_key(pins, request)).collect();
-    }
-    let results = client.execute_calls(requests.map(Request::GetKey).collect()).await;
-    let keys = results.into_iter().map(|result| match result? {
-        Response::Key(key) => Ok(key.public_key),
-        response => bail!("expected a key, got {response:?}"),
-    });
-    keys.collect()
+    psbt.inputs.iter().position(|input| !is_final(input) && has_participants(input))
 }
 
 fn list_channels(input: &psbt::Input) -> impl Iterator<Item = u32> {

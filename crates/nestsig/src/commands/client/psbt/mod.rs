@@ -7,14 +7,14 @@ mod policy_data;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{
     Psbt, TapSighash, TapSighashType, TxOut, Witness, consensus, psbt, secp256k1, taproot,
 };
-use nestsig_client::{Client, SignRequest};
+use nestsig_client::{Client, SignRequest, TreePins};
 use nestsig_config::files;
 use serde_json::json;
 
@@ -110,12 +110,13 @@ async fn sign_inputs(
     spent_outputs: &[TxOut],
 ) -> Result<Vec<serde_json::Value>> {
     let Arguments { tree, channels, .. } = arguments;
-    let own_inputs = find_own_inputs(client, tree, channels, psbt, spent_outputs).await?;
-    ensure!(
-        !own_inputs.is_empty(),
-        "tree {tree:?} can spend none of the inputs that are not final; an input needs a \
-         derivation path that ends in its channel, or --channel"
-    );
+    let no_pins = TreePins::default();
+    let pins = client.get_pins().unwrap_or(&no_pins);
+    let own_inputs = find_own_inputs(pins, tree, channels, psbt, spent_outputs)?;
+    if own_inputs.is_empty() {
+        let cause = describe_unusable_inputs(psbt, channels);
+        bail!("tree {tree:?} can spend none of the inputs that are not final; {cause}");
+    }
     let mut requests = build_requests(arguments, psbt, spent_outputs, &own_inputs)?;
     let sessions = pacing::run_sessions(client, &mut requests, || arguments.generate_id()).await?;
 
@@ -133,6 +134,27 @@ async fn sign_inputs(
         descriptions.push(json!({ "index": index, "channel": channel, "session_id": session_id }));
     }
     Ok(descriptions)
+}
+
+fn describe_unusable_inputs(psbt: &Psbt, channels: &[u32]) -> String {
+    let has_scripts =
+        |input: &psbt::Input| !inputs::is_final(input) && !input.tap_scripts.is_empty();
+    let mut cause = match (inputs::find_musig_input(psbt), channels) {
+        (Some(index), _) => {
+            format!("input {index} has a musig() key (BIP-373), which is not supported")
+        }
+        (None, []) => {
+            "an input needs a derivation path that ends in its channel, or --channel".into()
+        }
+        (None, _) => format!(
+            "no Taproot internal key is that of the tree, of the channels {channels:?} or of a derivation \
+             path's channel. musig() keys and XPUB/0/i are not supported"
+        ),
+    };
+    if psbt.inputs.iter().any(has_scripts) {
+        cause += ". Script paths are not supported";
+    }
+    cause
 }
 
 fn build_requests(
