@@ -30,6 +30,5 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
 | Stores | Witnesses that `--replace-witnesses` has replaced can accept an older copy if they keep running. A repeated `store recover` ignores a different prefix or a later cutoff. A failing `backup --base` can create a new `backup.key`. |
 | Stores | A witness whose newer slot is damaged starts one save stale. A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |
-| Checkers | `overload_keeps_the_throughput_wherever_the_bottleneck_is` fails with some other seeds, so a new random draw can break it. |
 | Stores | A purge stops if damage hits a table file's unique ID. |
 | Stores | PostgreSQL keeps erased signatures unencrypted in its dead rows, WAL and archives until the operator removes them. |

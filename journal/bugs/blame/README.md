@@ -41,6 +41,7 @@ Culprits, admission, retries and overload.
 - [A session whose leaf returned too late named nobody](late-call-names-no-culprit.md)
 - [A link without a hello stayed open](link-without-hello-is-not-dialed-again.md)
 - [A deployment in another schema counted as a peer](other-schema-prevents-blame.md)
+- [Under overload, admitted attempts expired at a leaf with large batches](overload-expires-admitted-attempts.md)
 - [An overloaded group starved another in its process](overloaded-group-silences-cohosted-group.md)
 - [Only one tree was probed](own-auditor-hides-failure-from-second-tree.md)
 - [Retries kept an approver overloaded](pause-keeps-approver-overloaded.md)

@@ -14,9 +14,6 @@ class PromiseViolationError(Exception):
 known_issue = pytest.mark.xfail(
     strict=True, raises=PromiseViolationError, reason="see Known issues in README.md"
 )
-intermittent_known_issue = pytest.mark.xfail(
-    strict=False, raises=PromiseViolationError, reason="a race; see Known issues in README.md"
-)
 
 
 def require(condition, description):

@@ -699,6 +699,10 @@ impl Stages<Applicant> for Rounds {
 
     fn has_enough_time(&self, now: Instant, Applicant { demand, .. }: &Applicant) -> bool {
         let latency = self.fanout.estimate_median_latency(&demand.tree.child_ids);
+        // The median lags behind a queue that is growing.
+        let windows = demand.tree.child_ids.iter().map(|id| &self.slots[Stage::Signing(*id)]);
+        let latency =
+            windows.filter_map(|window| window.estimate_queue_time()).fold(latency, Duration::max);
         now + latency * 3 / 2 + MIN_BLAME_TIMEOUT < demand.origin.round_deadline
     }
 }

@@ -116,6 +116,27 @@ fn overload_keeps_the_throughput_wherever_the_bottleneck_is() {
     }
 }
 
+/// See `journal/bugs/blame/overload-expires-admitted-attempts.md`.
+#[test]
+fn overload_of_a_leaf_with_large_batches_keeps_the_throughput_with_any_seed() {
+    for seed in 2..10 {
+        let mut simulation = start_seeded_simulation(create_spec(), seed);
+        simulation.set_capacity("team-1", Capacity::from_rate(50, 1));
+        check_overload(simulation, 50, 10, DEFAULT_TIMEOUT);
+    }
+}
+
+/// A window that grows fast again after each queue lets a fifth of the capacity be signed.
+#[test]
+fn overload_of_a_distant_leaf_keeps_most_of_the_throughput() {
+    let simulation = &mut start_seeded_simulation(create_distant_spec(600, false), 4);
+    simulation.set_capacity("team-1", Capacity::from_rate(100, 1));
+    let first = run_sessions(simulation, "custody", 500, 6000).end;
+    let last = run_sessions(simulation, "custody", 500, 10_000).end;
+    let entries = simulation.wait_for_calls(first..last);
+    assert_none_failed(&entries, 600);
+}
+
 #[test]
 fn overload_answers_repeats_and_leaves_another_client_of_a_child_its_turn() {
     let simulation = &mut start_with_capacity();
@@ -417,15 +438,18 @@ fn subtree_that_takes_over_half_of_the_timeout_gets_its_whole_load() {
     simulation.check_success(calls.end - 500..calls.end);
 }
 
-/// See `journal/bugs/blame/slow-approver-limits-ordinary-sessions.md`.
-#[test]
-#[should_panic(expected = "expected success")]
-fn slow_approver_without_a_queue_gets_its_whole_load() {
+fn start_with_slow_approver() -> Simulation {
     let mut spec = ClusterSpec::new("signers = [\"a\", \"b\"]\n[trees]\nmain = [\"a\", \"b\"]");
     let policy = Policy { approver_timeout: Some(DEFAULT_TIMEOUT), ..Policy::default() };
     spec.policies.insert("b".into(), policy);
     spec.approver_delays.insert("b".into(), Duration::from_secs(1));
-    let simulation = &mut start_simulation(spec);
+    start_simulation(spec)
+}
+
+/// See `journal/bugs/blame/slow-approver-limits-ordinary-sessions.md`.
+#[test]
+fn slow_approver_without_a_queue_gets_its_whole_load() {
+    let simulation = &mut start_with_slow_approver();
     let calls = run_sessions(simulation, "main", 100, 20_000);
     simulation.check_success(calls.end - 500..calls.end);
     let (call_count, entries) = (calls.len(), simulation.wait_for_calls(calls));
@@ -434,4 +458,13 @@ fn slow_approver_without_a_queue_gets_its_whole_load() {
         signed_count >= call_count * 9 / 10,
         "expected success for 90% of {call_count} calls, got {signed_count}"
     );
+}
+
+#[test]
+#[should_panic(expected = "expected at least 180 of the first 200")]
+fn slow_approver_gets_the_start_of_a_sudden_load() {
+    let simulation = &mut start_with_slow_approver();
+    let calls = run_sessions(simulation, "main", 100, 3000);
+    let signed_count = count_results(&simulation.wait_for_calls(calls)[..200], None);
+    assert!(signed_count >= 180, "expected at least 180 of the first 200, got {signed_count}");
 }
