@@ -1,5 +1,5 @@
 //! Decodes a frame as parent, child and witness records. What decodes must encode to the same bytes,
-//! except for a Sign delta, which has several encodings.
+//! except for a Sign delta and an ignored record, which have several encodings.
 
 #![no_main]
 
@@ -12,27 +12,25 @@ use nestsig_wire::outbox::Outbox;
 use nestsig_wire::{ChildRecord, ParentRecord, Record, decode_frame};
 
 const SIGN_DELTA: u8 = 20;
+const IGNORED: u8 = 8;
 
-fn check_round_trip<R: Record>(frame: &[u8]) {
-    let mut encoded = BytesMut::new();
-    let result = decode_frame::<R>(Bytes::copy_from_slice(frame))
-        .try_for_each(|record| record.map(|record| record.encode(&mut encoded)));
-    assert!(frame.starts_with(&encoded));
-    assert_eq!(result.is_ok(), encoded.len() == frame.len());
+/// Compares the bytes up to the first record of `ambiguous_type`.
+fn check_round_trip<R: Record>(frame: &[u8], ambiguous_type: Option<u8>) {
+    let (mut encoded, mut is_valid) = (BytesMut::new(), true);
+    for record in decode_frame::<R>(Bytes::copy_from_slice(frame)) {
+        if frame.get(encoded.len()).copied() == ambiguous_type {
+            return;
+        }
+        is_valid = record.map(|record| record.encode(&mut encoded)).is_ok();
+        assert!(frame.starts_with(&encoded));
+    }
+    assert_eq!(is_valid, encoded.len() == frame.len());
 }
 
-fn check_parent_round_trip(frame: &[u8]) {
+/// Checks that an outbox preserves the records of `frame`, with and without deltas.
+fn check_outbox(frame: &[u8]) {
     let records =
         Vec::from_iter(decode_frame::<ParentRecord>(Bytes::copy_from_slice(frame)).flatten());
-    let mut encoded = BytesMut::new();
-    let has_delta = records.iter().any(|record| {
-        let is_delta = frame[encoded.len()] == SIGN_DELTA;
-        if !is_delta {
-            record.encode(&mut encoded);
-        }
-        is_delta
-    });
-    check_round_trip::<ParentRecord>(if has_delta { &frame[..encoded.len()] } else { frame });
     for uses_deltas in [false, true] {
         let (now, mut outbox, mut decoded) = (Instant::now(), Outbox::default(), Vec::new());
         outbox.set_delta_support(uses_deltas);
@@ -45,8 +43,9 @@ fn check_parent_round_trip(frame: &[u8]) {
 }
 
 fuzz_target!(|frame: &[u8]| {
-    check_parent_round_trip(frame);
-    check_round_trip::<ChildRecord>(frame);
-    check_round_trip::<WitnessRequest>(frame);
-    check_round_trip::<WitnessReply>(frame);
+    check_outbox(frame);
+    check_round_trip::<ParentRecord>(frame, Some(SIGN_DELTA));
+    check_round_trip::<ChildRecord>(frame, Some(IGNORED));
+    check_round_trip::<WitnessRequest>(frame, None);
+    check_round_trip::<WitnessReply>(frame, None);
 });
