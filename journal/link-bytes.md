@@ -3,7 +3,7 @@
 ## Problem
 
 At `20c0f02e`, the groups of `topologies/large.toml` sent 39 KB per session, and a lowest group 4.6 KB. At 100,000 sessions/s that is 460 MB/s, or 230 MB/s
-for each of two replicas, and a machine [carried at most 207 MB/s](multi-machine.md).
+for each of two replicas, and a machine [carried at most 207 MB/s](multi-machine.md). [Other machines](where-the-time-goes.md) carried 243 to 654 MB/s.
 
 ## Where the bytes go
 

@@ -80,3 +80,22 @@ is mostly the children's replies: 56 points to parse and 28 table updates per se
 
 One frame of 4 MiB of `Repeat` records took a signer from 14 to 197 MiB, because each became a queued item of 400 bytes. Records are now decoded as the node
 takes them. The other records that are smaller than their replies got limits: 8 repeats of a reply, one hello per link, and 65,536 requests in a frame to a witness.
+
+## System calls per frame
+
+A preloaded library counted the calls into libc of all 95 processes of `topologies/large.toml`, in the replicated layout with delayed replies. The machine was
+overloaded by other work in all three runs of 5 s, so only the ratios to the frames sent on links are given. They include the calls of the API and of Raft.
+
+| Call | Per frame |
+|---|---|
+| Writing to a socket | 1.09 to 1.20 |
+| Reading from a socket; under 0.01 found nothing | 0.99 to 1.10 |
+| `epoll_wait` that may block | 0.90 to 1.27 |
+| `futex` and `write`, mostly at the coordinators | 0.40 to 0.56 |
+| `timerfd_settime` | 0.34 to 0.45 |
+| Reading a thread's CPU time | 0.15 to 0.22 |
+| `epoll_wait` with a timeout of 0 | 0.11 to 0.16 |
+| All | 4.1 to 5.0 |
+
+Seven tenths are the write, the wake-up and the read that each frame needs. The last three kinds wake no thread, and are a sixth of the calls. Nothing was
+changed: a large reduction needs fewer frames, which [batching](batch-gathering.md) trades against latency.
