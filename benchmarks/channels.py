@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
-from cluster import start_cluster
+import subprocess
+from pathlib import Path
+
+from cluster import NESTSIG, start_cluster
 from held_rate import search_held_rate
 from measurement import LARGE, REPLICATED, SETTINGS, measure_load, print_roles
 from tail import MODELS, delay_leaves
@@ -40,9 +43,23 @@ def run_channel_overload() -> None:
         print("signed on time by second:", *(s["signed"] - s["late"] for s in report["seconds"]))
 
 
+def run_channel_signer() -> None:
+    """120,000 channels in one `ChannelSigner`. It needs the Cargo example `channel_load`."""
+    with start_cluster(LARGE, LAYOUTS["replicated"]) as cluster, delay_leaves(cluster, "slow"):
+        options = {
+            "cluster": cluster.cluster_file,
+            "tree": "large",
+            "database": cluster.cluster_file.with_name("channels.db"),
+            "duration-s": SETTINGS.duration_s,
+        }
+        arguments = [f"--{name}={value}" for name, value in options.items()]
+        subprocess.check_call([Path(NESTSIG).parent / "examples/channel_load", *arguments])
+
+
 SCENARIOS = (
     run_channel_cost,
     run_channel_held_rate,
     run_replicated_channel_held_rate,
     run_channel_overload,
+    run_channel_signer,
 )
