@@ -79,12 +79,13 @@ impl Channel {
             record.garbage.extract_if(.., |garbage| !is_in_use(garbage)).collect();
         let (sessions, reservations, deletions) = tokio::join!(
             join_all(sessions.iter().map(|session| service.sign_session(session))),
-            join_all(nonces.iter().map(|(nonce, index)| losses.reserve_nonce(&nonce.id, *index))),
+            join_all(nonces.iter().map(|(nonce, index)| losses.reserve_nonce(nonce, *index))),
             join_all(garbage.iter().map(|garbage| service.delete_garbage(garbage))),
         );
 
         let mut first_error = None;
         for ((nonce, _), reservation) in zip(&mut nonces, reservations) {
+            nonce.is_new = false;
             match reservation {
                 Ok(value) => nonce.value = Some(value),
                 Err(error) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nestsig_client::{Client, Error as ServiceError, NonceWatcher};
 
-use crate::record::Record;
+use crate::record::{Nonce, Record};
 use crate::service::parse_field;
 use crate::{ChannelId, PublicNonce, Result};
 
@@ -50,10 +50,14 @@ impl Losses {
 
     pub(crate) async fn reserve_nonce(
         &self,
-        nonce_id: &str,
+        nonce: &Nonce,
         key_index: u32,
     ) -> Result<PublicNonce, ServiceError> {
-        let reservation = self.watcher.reserve_nonce(nonce_id, key_index).await?;
+        let reservation = if nonce.is_new {
+            self.watcher.reserve_new_nonce(&nonce.id, key_index).await?
+        } else {
+            self.watcher.reserve_nonce(&nonce.id, key_index).await?
+        };
         parse_field("public_nonce", &reservation.public_nonce).map(PublicNonce)
     }
 

@@ -66,6 +66,9 @@ pub(crate) struct Nonce {
     pub(crate) id: String,
     /// `None` until the reservation is confirmed.
     pub(crate) value: Option<PublicNonce>,
+    /// Whether this process has generated `id`, and not sent it yet.
+    #[serde(skip)]
+    pub(crate) is_new: bool,
 }
 
 /// All that is needed to repeat a signing call.
@@ -142,7 +145,7 @@ impl Funding {
     /// Adds a nonce for `purpose` unless there is one.
     pub(crate) fn plan_nonce(&mut self, purpose: Purpose, generate_id: impl Fn() -> String) {
         if !self.nonces.iter().any(|nonce| nonce.purpose == purpose) {
-            self.nonces.push(Nonce { purpose, id: generate_id(), value: None });
+            self.nonces.push(Nonce { purpose, id: generate_id(), value: None, is_new: true });
         }
     }
 
@@ -396,8 +399,12 @@ impl Record {
         let Some(Attempt { number, nonce, session }) = &mut funding.attempt else { return Ok(()) };
         let purpose = Purpose::Commitment(*number);
         if !funding.nonces.iter().any(|nonce| nonce.purpose == purpose) {
-            let restored =
-                session.nonce_id.take().map(|id| Nonce { purpose, id, value: Some(*nonce) });
+            let restored = session.nonce_id.take().map(|id| Nonce {
+                purpose,
+                id,
+                value: Some(*nonce),
+                is_new: false,
+            });
             funding.nonces.extend(restored);
         }
         self.abandon_attempt(id)

@@ -3,7 +3,8 @@
 //! Invariant: every tracked reservation is queried after its tracking starts, and after any
 //! coordinator's nonce epoch changes, until some coordinator knows its state. Each coordinator is
 //! polled under the name that it has for the reservation's tree. The queries run in the background,
-//! so they do not depend on how long a caller waits.
+//! so they do not depend on how long a caller waits. The reply to the first call with a nonce ID
+//! counts as a query.
 
 mod table;
 
@@ -65,6 +66,20 @@ impl NonceWatcher {
     pub async fn reserve_nonce(&self, nonce_id: &str, channel: u32) -> Result<Reservation, Error> {
         let Scanner { client, tree, .. } = &*self.scanner;
         self.execute_reservation(client.build_reservation(nonce_id, tree, channel)).await
+    }
+
+    /// Like [`Self::reserve_nonce`], for an ID that no earlier call has sent. This saves the first
+    /// query, since only a repeat can return a reservation that was lost before the call.
+    pub async fn reserve_new_nonce(
+        &self,
+        nonce_id: &str,
+        channel: u32,
+    ) -> Result<Reservation, Error> {
+        let Scanner { client, tree, .. } = &*self.scanner;
+        let scan_count = self.scanner.lock_table().get_scan_count();
+        let reservation = client.reserve_nonce(nonce_id, tree, channel).await?;
+        self.scanner.lock_table().track_new_nonce(nonce_id, tree, scan_count);
+        Ok(reservation)
     }
 
     /// Like [`Self::reserve_nonce`], for a request with its own timeout.

@@ -29,6 +29,8 @@ pub(super) struct NonceTable {
     /// only while its entry `is_queued`.
     queue: VecDeque<String>,
     insertion_count: u64,
+    /// The calls of [`Self::enqueue_all`].
+    scan_count: u64,
     /// The names under which epochs are polled.
     trees: HashSet<Arc<str>>,
     /// Those of them whose polls have not started.
@@ -50,12 +52,31 @@ impl NonceTable {
     pub(super) fn track_nonce(&mut self, nonce_id: &str) {
         let is_reported = self.lost_ids.contains(nonce_id) || self.ended_ids.contains(nonce_id);
         if !self.entries.contains_key(nonce_id) && !is_reported {
-            let turn = (self.insertion_count / TURN_LENGTH) as usize;
-            self.insertion_count += 1;
+            let turn = self.allocate_turn();
             let entry = Entry { is_queued: true, turn, rejection_count: 0, tree: None };
             self.entries.insert(nonce_id.into(), entry);
             self.queue.push_back(nonce_id.into());
         }
+    }
+
+    pub(super) fn get_scan_count(&self) -> u64 {
+        self.scan_count
+    }
+
+    /// Tracks a reservation of `tree` that was created after `scan_count` was read. Its reply shows
+    /// as much as a query that answers `live`, unless a scan has started since.
+    pub(super) fn track_new_nonce(&mut self, nonce_id: &str, tree: &str, scan_count: u64) {
+        if scan_count != self.scan_count || self.entries.contains_key(nonce_id) {
+            return self.track_nonce(nonce_id);
+        }
+        let (turn, tree) = (self.allocate_turn(), Some(self.insert_tree(tree)));
+        self.entries
+            .insert(nonce_id.into(), Entry { is_queued: false, turn, rejection_count: 0, tree });
+    }
+
+    fn allocate_turn(&mut self) -> usize {
+        self.insertion_count += 1;
+        ((self.insertion_count - 1) / TURN_LENGTH) as usize
     }
 
     pub(super) fn untrack_nonce(&mut self, nonce_id: &str) {
@@ -94,6 +115,7 @@ impl NonceTable {
 
     /// Also enqueues the reservations whose query is in progress, since its answer may be stale.
     pub(super) fn enqueue_all(&mut self) {
+        self.scan_count += 1;
         for (nonce_id, entry) in &mut self.entries {
             if !std::mem::replace(&mut entry.is_queued, true) {
                 self.queue.push_back(nonce_id.clone());
@@ -205,6 +227,17 @@ mod tests {
 
     fn take_ids(table: &mut NonceTable, max_count: usize) -> Vec<String> {
         table.take_queries(max_count).into_iter().map(|query| query.nonce_id).collect()
+    }
+
+    #[test]
+    fn new_reservation_is_queried_only_after_a_scan_that_followed_its_start() {
+        let mut table = create_table(&[]);
+        let scan_count = table.get_scan_count();
+        table.track_new_nonce("a", "main", scan_count);
+        assert!(take_ids(&mut table, 9).is_empty());
+        table.enqueue_all();
+        table.track_new_nonce("b", "main", scan_count);
+        assert_eq!(take_ids(&mut table, 9), ["a", "b"]);
     }
 
     #[test]
