@@ -8,6 +8,7 @@ pub mod process;
 pub mod reload;
 mod revocation_file;
 pub mod settings;
+pub mod tls_directory;
 
 pub use enrollment_file::EnrollmentFile;
 pub use key_paths::{load_enrollments, verify_enrollments};

@@ -6,7 +6,6 @@ mod limit;
 mod own_script;
 mod spend;
 mod summary;
-mod tls;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -88,7 +87,7 @@ pub fn bind_server(
     arguments: Arguments,
 ) -> anyhow::Result<(SocketAddr, impl Future<Output = Result<(), Error>>)> {
     let state_path = arguments.state_file.unwrap_or_else(|| arguments.tls_dir.join("spends.json"));
-    let credentials = tls::watch_credentials(arguments.tls_dir)?;
+    let credentials = nestsig_host::tls_directory::watch_credentials(arguments.tls_dir)?;
     let listener = Listener::bind(arguments.listen, &credentials)?;
     let ledger = Arc::new(Ledger::open(state_path, Amount::from_sat(arguments.daily_limit_sat))?);
     let weak_ledger = Arc::downgrade(&ledger);

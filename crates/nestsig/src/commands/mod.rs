@@ -1,6 +1,7 @@
 //! The command line. Each module has the options of its commands and a `run` function.
 
 mod ceremony;
+mod channel_service;
 mod client;
 mod completions;
 mod config;
@@ -21,6 +22,8 @@ pub(crate) enum Command {
     Client(client::Command),
     #[command(flatten)]
     Ceremony(ceremony::Command),
+    /// Sign a Lightning node's channels, which it calls over gRPC.
+    ChannelService(channel_service::Arguments),
     /// Check configuration files.
     #[command(subcommand)]
     Config(config::Command),
@@ -44,6 +47,7 @@ impl Command {
             Self::Role(command) => nestsig_server::run(command),
             Self::Client(command) => client::run(command),
             Self::Ceremony(command) => ceremony::run(command),
+            Self::ChannelService(arguments) => channel_service::run(arguments),
             Self::Config(command) => config::run(command),
             Self::Conformance(command) => conformance::run(command),
             Self::Dev(command) => dev::run(command),

@@ -90,6 +90,8 @@ pub(crate) enum Command {
     },
     /// An approver's TLS key.
     Approver(IdentityOptions),
+    /// A channel service's TLS key.
+    ChannelService(IdentityOptions),
     /// A client's TLS key and cluster file.
     Client {
         #[command(flatten)]
@@ -240,7 +242,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             crate::commands::store::create_embedded_store(&node.identity.directory)?;
             node.identity
         }
-        Command::Approver(identity) => {
+        Command::Approver(identity) | Command::ChannelService(identity) => {
             identity.directory.initialize_approver(&identity.name)?;
             identity
         }

@@ -1,6 +1,7 @@
 //! Signing as one side of a BIP-327 2-of-2, as a channel node does.
 
 mod channel_crashes;
+mod channel_service;
 mod channel_signer;
 mod failover;
 mod fixture;

@@ -1,4 +1,5 @@
-//! Loads the TLS files again when they change and on SIGHUP.
+//! The TLS files of a server without a configuration file. They are loaded again when they change and
+//! on SIGHUP.
 
 use std::path::PathBuf;
 
@@ -8,7 +9,7 @@ use nestsig_tls::{CredentialFiles, Credentials, PublicKeyPin};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Returns credentials that follow the files in `directory`.
-pub(crate) fn watch_credentials(directory: PathBuf) -> Result<Credentials> {
+pub fn watch_credentials(directory: PathBuf) -> Result<Credentials> {
     let [ca, certificate, key, revoked_keys_path] =
         ["ca.crt", "tls.crt", "tls.key", "revoked-keys.txt"].map(|name| directory.join(name));
     let files = CredentialFiles { ca, certificate, key };
