@@ -14,7 +14,7 @@ use nestsig_channel::{
 };
 use nestsig_client::{Client, ErrorCode, NonceState, Taproot};
 use nestsig_example_channel::{Node, Operation};
-use nestsig_harness::{Cluster, wait_until};
+use nestsig_harness::wait_until;
 
 use super::fixture::{TREE, start_channel_cluster};
 
@@ -121,10 +121,20 @@ impl Run {
         Ok(())
     }
 
-    async fn run_channel(mut self, point_index: isize) -> Result<Outcome> {
+    /// `restart` runs before the first payment, while the other runs are at any point.
+    async fn run_channel(
+        mut self,
+        point_index: usize,
+        restart: impl Future<Output = ()>,
+    ) -> Result<Outcome> {
+        let mut restart = Some(restart);
         let (mut signer, mut crash_count) = (self.recover_signer().await?, 0);
         for operation in OPERATIONS.map(Some).into_iter().chain([None]) {
-            self.observer.remaining_point_count.store(point_index, Ordering::SeqCst);
+            if let Some(restart) = restart.take_if(|_| matches!(operation, Some(Operation::Pay(_))))
+            {
+                restart.await;
+            }
+            self.observer.remaining_point_count.store(point_index as isize, Ordering::SeqCst);
             let result = self.run_step(&signer, operation, true).await;
             if self.observer.remaining_point_count.load(Ordering::SeqCst) < 0 {
                 drop(signer);
@@ -206,58 +216,56 @@ async fn repeat_until_answered<T, F: Future<Output = Result<T, nestsig_client::E
     answer.into_inner().unwrap().unwrap()
 }
 
-/// Runs a channel for each point index. After every 6 runs, it restarts the next of
-/// `restarted_names` under the running ones. Returns the number of reconnections after errors.
-async fn crash_at_every_point(
-    cluster: &Cluster,
-    client: &Client,
-    is_peer_replaying: bool,
-    restarted_names: &[&str],
-) -> usize {
+/// Runs a channel for each point index. Every sixth run restarts the next of `restarted_names`.
+/// Returns the number of reconnections after errors.
+async fn crash_at_every_point(is_peer_replaying: bool, restarted_names: &[&'static str]) -> usize {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let directory = cluster.directory().to_owned();
+    let cluster = Arc::new(tokio::sync::Mutex::new(cluster));
     let wallet_key = client.get_key(TREE, None, Some(Taproot::BIP86)).await.unwrap().public_key;
-    let runs = stream::iter(0..).map(|point_index| {
+    let runs = stream::iter(0..).map(|point_index: usize| {
         let observer = Arc::<Observer>::default();
         let (mut node, hook_observer) = (Node::new(&wallet_key).unwrap(), observer.clone());
         node.set_write_hook(move || hook_observer.pass_crash_point());
         if is_peer_replaying {
             node.make_peer_replay();
         }
-        let path = cluster.directory().join(format!("channels-{point_index}.db"));
+        let name = restarted_names.get(point_index / 6).filter(|_| point_index.is_multiple_of(6));
+        let (name, cluster) = (name.copied(), cluster.clone());
+        let restart = async move {
+            if let Some(name) = name {
+                cluster.lock().await.restart_process(name, 0).await.unwrap();
+            }
+        };
+        let path = directory.join(format!("channels-{point_index}.db"));
         let run = Run { client: client.clone(), path, node, observer, ended_ids: BTreeSet::new() };
-        tokio::spawn(run.run_channel(point_index))
+        tokio::spawn(run.run_channel(point_index, restart))
     });
     let mut runs = runs.buffered(CONCURRENCY).enumerate();
-    let (mut restarted_names, mut crash_count, mut reconnection_count) =
-        (restarted_names.iter(), 0, 0);
+    let (mut crash_count, mut reconnection_count) = (0, 0);
     while let Some((point_index, outcome)) = runs.next().await {
         let outcome =
             outcome.unwrap().unwrap_or_else(|error| panic!("crash point {point_index}: {error:#}"));
         reconnection_count += outcome.reconnection_count;
         crash_count += outcome.crash_count;
         if outcome.crash_count == 0 {
+            assert!(point_index >= 6 * restarted_names.len(), "a restart has not run");
             break;
-        }
-        if point_index % 6 == 0
-            && let Some(name) = restarted_names.next()
-        {
-            cluster.restart_process(name, 0).await.unwrap();
         }
     }
     assert!(crash_count > 100, "expected over 100 crash points, found {crash_count}");
-    assert_eq!(restarted_names.next(), None);
     reconnection_count
 }
 
 /// Without a lost nonce, even a peer that replays its partial signatures never sees the channel fail.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_crashes_at_every_point_with_a_replaying_peer() {
-    let (cluster, client) = start_channel_cluster(&[]).await;
-    crash_at_every_point(&cluster, &client, true, &[]).await;
+    crash_at_every_point(true, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_crashes_at_every_point_while_signers_and_the_coordinator_restart() {
-    let (cluster, client) = start_channel_cluster(&[]).await;
     let names = ["alice", "coordinator", "bob", "coordinator"];
-    assert!(crash_at_every_point(&cluster, &client, false, &names).await > 0);
+    // The run that restarts `bob` does not crash in the following payment, which must find the loss.
+    assert!(crash_at_every_point(false, &names).await > 0);
 }
