@@ -5,9 +5,9 @@ use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use nestsig_chain::{SETTINGS_KEY, Settings};
+use nestsig_chain::{BackupEvidence, SETTINGS_KEY, Settings};
 use nestsig_config::files::persist_new_file;
-use nestsig_store::{Entry, HORIZON_KEY, UNREADABLE_VALUE, is_system_key};
+use nestsig_store::{Entry, HORIZON_KEY, INTENT_KEY_PREFIX, UNREADABLE_VALUE, is_system_key};
 use nestsig_store_rocksdb::change_log::Change;
 use nestsig_store_rocksdb::checkpoint::StoreView;
 use nestsig_store_rocksdb::directory::sync_path;
@@ -69,8 +69,25 @@ pub fn create_backup(
         if let Some(horizon) = view.read_horizon() {
             write_record(HORIZON_KEY.into(), Ok(Some(horizon)))?;
         }
+        write_intents(view, write_record)?;
         view.visit_records(|key, value| write_record(key, value.map(Some)))
     })
+}
+
+/// Writes the readable write intents, from which a recovery tells the records that may be unconfirmed.
+fn write_intents(view: &StoreView, write_record: &mut WriteRecord) -> Result<(), BackupError> {
+    let mut start_key = INTENT_KEY_PREFIX.to_vec();
+    loop {
+        let mut keys = view.tolerate_error(view.scan_keys(&start_key)).unwrap_or_default();
+        keys.retain(|key| key.starts_with(INTENT_KEY_PREFIX));
+        let Some(last_key) = keys.last() else { return Ok(()) };
+        start_key = [last_key, &[0][..]].concat();
+        for key in keys {
+            if let Some(value) = view.tolerate_error(view.get_record(&key)) {
+                write_record(key, Ok(value))?;
+            }
+        }
+    }
 }
 
 /// Like [`create_backup`], but reads and writes only the records that changed after `base_file`,
@@ -149,7 +166,9 @@ fn write_backup(
         .prefix("incomplete-backup-")
         .tempfile_in(output_directory)
         .map_err(convert_error)?;
-    let view = source.into().open_checked_view(StoreView::open_for_backup)?;
+    let source = source.into();
+    let confirmed = source.find_confirmed_checkpoint();
+    let view = source.open_checked_view(StoreView::open_for_backup)?;
     let output = BufWriter::with_capacity(BUFFER_BYTES, temporary_file.as_file());
     let output = Output::new(output, identity_file.as_deref()).map_err(convert_error)?;
     let header = BackupHeader { base, last_change: view.tolerate_error(view.read_last_change()) };
@@ -157,10 +176,10 @@ fn write_backup(
     let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
     write_records(&view, &mut |key, value| {
         // The settings follow the records, and a restore needs no other system record.
-        if is_system_key(&key) && key != HORIZON_KEY {
+        if is_system_key(&key) && key != HORIZON_KEY && !key.starts_with(INTENT_KEY_PREFIX) {
             return Ok(());
         }
-        record_count += u64::from(key != HORIZON_KEY);
+        record_count += u64::from(!is_system_key(&key));
         let value = match value {
             Ok(value) => value,
             Err(_) if key == HORIZON_KEY => match view.read_horizon() {
@@ -179,8 +198,10 @@ fn write_backup(
     let settings = view.tolerate_error(view.get_record(SETTINGS_KEY)).flatten();
     let chain = view.tolerate_error(view.read_chain());
     let key_error = view.get_damage();
-    let heads = chain.filter(|_| key_error.is_none()).unwrap_or_default().get_heads();
-    let settings = Settings::create_restored_value(settings, heads);
+    let heads = chain.unwrap_or_default().get_heads();
+    let is_confirmed = confirmed.is_some_and(|confirmed| confirmed.heads == heads);
+    let evidence = BackupEvidence { is_complete: key_error.is_none(), is_confirmed };
+    let settings = Settings::create_restored_value(settings, heads, evidence);
     writer.write_record(SETTINGS_KEY, Some(&settings)).map_err(convert_error)?;
     let unverified_cause = view.get_unverified_cause();
     let completeness = match (&unverified_cause, &key_error) {

@@ -6,8 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use nestsig_chain::{Heads, SETTINGS_KEY, Settings};
-use nestsig_store::{Entry, HORIZON_KEY, Horizon, UNREADABLE_VALUE};
+use nestsig_chain::{BackupEvidence, Heads, SETTINGS_KEY, Settings};
+use nestsig_store::{Entry, HORIZON_KEY, Horizon, UNREADABLE_VALUE, is_system_key};
 use nestsig_store_postgres::{PostgresConfig, PostgresImport};
 use nestsig_store_rocksdb::change_log::Change;
 use nestsig_store_rocksdb::directory::{create_directory, lock_directory};
@@ -122,7 +122,7 @@ fn verify_chain(input: &BackupInput) -> Result<(u64, Vec<Completeness>), BackupE
 
 /// Returns the settings that a backup of release 21bc6881 or earlier implies.
 fn create_unknown_settings() -> Bytes {
-    Settings::create_restored_value(None, Heads::default())
+    Settings::create_restored_value(None, Heads::default(), BackupEvidence::default())
 }
 
 fn load_records(
@@ -141,7 +141,9 @@ fn load_records(
             match value {
                 _ if key == SETTINGS_KEY => batch.set_settings(value)?,
                 _ if key == HORIZON_KEY => batch.expire(Horizon::decode(value.as_deref()), &[])?,
-                Some(_) if is_withheld => batch.overwrite(key, UNREADABLE_VALUE.into())?,
+                Some(_) if is_withheld && !is_system_key(&key) => {
+                    batch.overwrite(key, UNREADABLE_VALUE.into())?
+                }
                 Some(value) => batch.overwrite(key, value)?,
                 None => batch.delete(&[key])?,
             }
@@ -204,7 +206,7 @@ async fn check_existing_records(
         for (entry, value) in iter::zip(entries, import.read_values(entries).await?) {
             if value.is_some() || horizon.refuses_key(&entry.key) {
                 check_value(entry, value.as_ref())?;
-                matching_count += 1;
+                matching_count += u64::from(!is_system_key(&entry.key));
             }
         }
         Ok(())
@@ -227,7 +229,7 @@ fn check_record_count(actual: u64, expected: u64) -> Result<(), BackupError> {
     Ok(())
 }
 
-/// Passes the client records of the full backup `input` to `visit_batch`, and returns its
+/// Passes the client records and write intents of the full backup `input` to `visit_batch`, and returns its
 /// horizon and settings.
 async fn visit_batches(
     input: &BackupInput,

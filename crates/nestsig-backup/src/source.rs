@@ -34,6 +34,16 @@ impl<P: AsRef<Path> + ?Sized> From<&P> for BackupSource {
 }
 
 impl BackupSource {
+    /// Returns the checkpoint that a quorum of the witnesses holds.
+    pub(crate) fn find_confirmed_checkpoint(&self) -> Option<Checkpoint> {
+        let count_holders =
+            |checkpoint| self.witnessed.iter().filter(|other| *other == checkpoint).count();
+        self.witnessed
+            .iter()
+            .find(|checkpoint| count_holders(*checkpoint) >= self.quorum_size)
+            .cloned()
+    }
+
     /// Returns the view that `open_view` creates, unless it is of a copy that is not in use.
     pub(crate) fn open_checked_view(
         self,

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
-use nestsig_wire::{DecodeError, Reader, Record};
+use nestsig_wire::{DecodeError, Reader, Record, encode_frame};
 use sha2::{Digest as _, Sha256};
 
 /// The most streams of one chain.
@@ -12,6 +12,9 @@ pub const MAX_STREAM_COUNT: usize = 32;
 
 /// A SHA-256 hash.
 pub type Digest = [u8; 32];
+
+/// The start of a [`Checkpoint`]'s hash. Its authors are authenticated, so only chance can make two collide.
+pub type Fingerprint = [u8; 8];
 
 /// One commit in a stream. The default value precedes the first commit of every stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -122,7 +125,36 @@ pub struct Checkpoint {
     pub heads: Heads,
 }
 
+/// Orders the checkpoints of one history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    branch: u64,
+    commit_count: u64,
+}
+
+impl Record for Position {
+    fn encode(&self, buffer: &mut BytesMut) {
+        buffer.put_u64(self.branch);
+        buffer.put_u64(self.commit_count);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { branch: reader.read_u64()?, commit_count: reader.read_u64()? })
+    }
+}
+
 impl Checkpoint {
+    /// Returns its position in its history.
+    pub fn get_position(&self) -> Position {
+        Position { branch: self.branch, commit_count: self.heads.count_commits() }
+    }
+
+    /// Returns what a witness keeps of it once it is superseded.
+    pub fn compute_fingerprint(&self) -> Fingerprint {
+        let hash = Sha256::digest(encode_frame([self.clone()]));
+        std::array::from_fn(|index| hash[index])
+    }
+
     /// Returns whether it has a higher branch than `other`, or the same one and dominating heads.
     pub fn supersedes(&self, other: &Self) -> bool {
         self.branch > other.branch

@@ -17,9 +17,9 @@ mod witness_list;
 mod witness_state;
 
 pub use chain::Chain;
-pub use checkpoint::{Checkpoint, Digest, Heads, Link, MAX_STREAM_COUNT};
+pub use checkpoint::{Checkpoint, Digest, Fingerprint, Heads, Link, MAX_STREAM_COUNT, Position};
 pub use messages::{Advance, Challenge, Proposal, Reply};
-pub use settings::{Closure, ClosureId, Phase, SETTINGS_KEY, Settings};
+pub use settings::{BackupEvidence, Closure, ClosureId, Origin, Phase, SETTINGS_KEY, Settings};
 pub use witness::{SaveState, StoreWitness};
-pub use witness_list::{ListVersion, WitnessId, WitnessList, compute_quorum_size};
+pub use witness_list::{ListVersion, WitnessAddress, WitnessId, WitnessList, compute_quorum_size};
 pub use witness_state::{MAX_STORE_COUNT, WitnessState};

@@ -6,10 +6,10 @@ use bytes::{BufMut, BytesMut};
 use nestsig_wire::{DecodeError, Reader, Record, put_bytes};
 
 use crate::checkpoint::read_sequence;
-use crate::{Chain, Checkpoint, WitnessId, WitnessList};
+use crate::{Chain, Checkpoint, Fingerprint, Position, WitnessId, WitnessList};
 
-/// Above the longest node name and store name together, and the longest ID prefix.
-const MAX_TEXT_BYTES: usize = 255;
+/// Above the longest node name and store name together, the longest ID prefix and the longest address.
+const MAX_TEXT_BYTES: usize = 512;
 const ADVANCE_TAG: u8 = 0x40;
 const REPLY_TAG: u8 = 0x41;
 
@@ -42,6 +42,10 @@ pub struct Advance {
     pub proposal: Option<Proposal>,
     /// The latest Unix time in a recorded UUIDv7 ID.
     pub latest_id_time_ms: u64,
+    /// The latest state from which a coordinator may answer with a record or an expiry.
+    pub latest_answer: Position,
+    /// The state that a recovery starts from. The reply tells whether it was confirmed.
+    pub origin: Fingerprint,
 }
 
 /// A witness's synced state for one store.
@@ -57,6 +61,12 @@ pub struct Reply {
     pub has_proposal: bool,
     /// The maximum over all requests, across branches.
     pub latest_id_time_ms: u64,
+    /// The maximum over all requests.
+    pub latest_answer: Position,
+    /// That of the request.
+    pub origin: Fingerprint,
+    /// Whether the witness remembers a request whose confirmed checkpoint was `origin`.
+    pub is_origin_confirmed: bool,
     /// The witness's last checkpoint on the branch before that of `checkpoint`.
     pub replaced: Checkpoint,
     /// The list of `checkpoint`, or a later one that an unfinished recovery has missed.
@@ -91,6 +101,8 @@ impl Record for Advance {
             witnesses.encode(buffer);
         }
         buffer.put_u64(self.latest_id_time_ms);
+        self.latest_answer.encode(buffer);
+        buffer.put_slice(&self.origin);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -112,6 +124,8 @@ impl Record for Advance {
                 .then(|| read_proposal(reader))
                 .transpose()?,
             latest_id_time_ms: reader.read_u64()?,
+            latest_answer: Position::decode(reader)?,
+            origin: reader.read_array()?,
         })
     }
 }
@@ -124,6 +138,9 @@ impl Record for Reply {
         self.checkpoint.encode(buffer);
         buffer.put_u8(self.has_proposal.into());
         buffer.put_u64(self.latest_id_time_ms);
+        self.latest_answer.encode(buffer);
+        buffer.put_slice(&self.origin);
+        buffer.put_u8(self.is_origin_confirmed.into());
         self.replaced.encode(buffer);
         self.witnesses.encode(buffer);
     }
@@ -136,6 +153,9 @@ impl Record for Reply {
             checkpoint: Checkpoint::decode(reader)?,
             has_proposal: reader.read_bool("proposal flag")?,
             latest_id_time_ms: reader.read_u64()?,
+            latest_answer: Position::decode(reader)?,
+            origin: reader.read_array()?,
+            is_origin_confirmed: reader.read_bool("origin flag")?,
             replaced: Checkpoint::decode(reader)?,
             witnesses: WitnessList::decode(reader)?,
         })

@@ -1,5 +1,6 @@
 //! The record in which a store describes its chain.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -7,11 +8,11 @@ use nestsig_wire::{DecodeError, Reader, Record, encode_frame, put_bytes};
 
 use crate::checkpoint::read_sequence;
 use crate::messages::{read_tag, read_text};
-use crate::{Checkpoint, Heads, WitnessList};
+use crate::{Checkpoint, Fingerprint, Heads, WitnessAddress, WitnessId, WitnessList};
 
 /// Holds the [`Settings`]. A store of an earlier release, and a new one, has none and no link.
 pub const SETTINGS_KEY: &[u8] = b"\0chain";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// The value of [`SETTINGS_KEY`]. It starts with a version byte and the big-endian `branch`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,6 +26,8 @@ pub struct Settings {
     pub owner: Arc<str>,
     /// The voters.
     pub witnesses: WitnessList,
+    /// Where the coordinator that installed `witnesses` reached them.
+    pub addresses: BTreeMap<WitnessId, WitnessAddress>,
     /// Confirmed heads of this branch. Lagging witnesses adopt them, so older links can be deleted.
     pub base: Heads,
     /// The IDs that an accepted loss has closed.
@@ -41,18 +44,38 @@ pub enum Phase {
     Active,
     /// It was restored from a backup, and needs `store recover`.
     Restored {
-        /// The state whose records it has, or the default value if that is unknown.
-        origin: Checkpoint,
+        /// The state whose records it has.
+        origin: Origin,
     },
     /// Its branch is new. It serves nothing until the witnesses have told what it lacks.
     Recovering {
-        /// The state whose records it has, or the default value if that is unknown.
-        origin: Checkpoint,
+        /// The state whose records it has.
+        origin: Origin,
         /// Takes effect unless nothing is lost.
         closure: Closure,
         /// Whether the operator has chosen the cutoff, so that the witnesses do not raise it.
         is_cutoff_fixed: bool,
     },
+}
+
+/// The last state in which a copy of a store can have answered a call. The default value is an unknown one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Origin {
+    /// That state, or the default value if the copy may lack some of its records.
+    pub checkpoint: Checkpoint,
+    /// That state's fingerprint.
+    pub fingerprint: Fingerprint,
+    /// Whether a quorum is known to have held it, so that the copy is no fork.
+    pub is_confirmed: bool,
+}
+
+/// What a backup has found out about the state that it reads.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BackupEvidence {
+    /// Whether the backup has every record.
+    pub is_complete: bool,
+    /// Whether a quorum of the witnesses holds that state.
+    pub is_confirmed: bool,
 }
 
 /// Names one accepted loss.
@@ -65,8 +88,8 @@ pub struct Closure {
     pub id: ClosureId,
     /// An ID that ends in a UUIDv7 is closed if that has at most this Unix time.
     pub cutoff_ms: u64,
-    /// Any other ID is closed unless it starts with this.
-    pub open_prefix: Option<Arc<str>>,
+    /// Any other ID is closed unless it starts with one of these.
+    pub open_prefixes: Vec<Arc<str>>,
 }
 
 impl Settings {
@@ -87,18 +110,34 @@ impl Settings {
     }
 
     /// Returns the value that a backup holds in place of the settings `value` and the links of a store
-    /// at `heads`. Pass empty `heads` if the backup may lack records.
-    pub fn create_restored_value(value: Option<Bytes>, heads: Heads) -> Bytes {
+    /// at `heads`.
+    pub fn create_restored_value(
+        value: Option<Bytes>,
+        heads: Heads,
+        evidence: BackupEvidence,
+    ) -> Bytes {
         let settings = value.and_then(|value| Self::from_value(value).ok()).unwrap_or_default();
-        let origin =
-            if heads.is_empty() { Checkpoint::default() } else { settings.find_origin(heads) };
+        let is_complete = evidence.is_complete && !heads.is_empty();
+        let mut origin = settings.find_origin(heads);
+        origin.is_confirmed |= evidence.is_confirmed && settings.phase == Phase::Active;
+        if !is_complete {
+            origin.checkpoint = Checkpoint::default();
+        }
         Self { base: Heads::default(), phase: Phase::Restored { origin }, ..settings }.to_value()
     }
 
-    /// Returns the last state in which a store with these settings and `heads` can have answered a call.
-    pub fn find_origin(&self, heads: Heads) -> Checkpoint {
+    /// Returns the origin of a store with these settings and `heads`.
+    pub fn find_origin(&self, heads: Heads) -> Origin {
         match &self.phase {
-            Phase::Active => Checkpoint { branch: self.branch, heads },
+            Phase::Active if heads.is_empty() => Origin::default(),
+            Phase::Active => {
+                let checkpoint = Checkpoint { branch: self.branch, heads };
+                Origin {
+                    fingerprint: checkpoint.compute_fingerprint(),
+                    checkpoint,
+                    is_confirmed: false,
+                }
+            }
             Phase::Restored { origin } | Phase::Recovering { origin, .. } => origin.clone(),
         }
     }
@@ -111,6 +150,11 @@ impl Record for Settings {
         buffer.put_slice(&self.salt);
         put_bytes(buffer, self.owner.as_bytes());
         self.witnesses.encode(buffer);
+        buffer.put_u32(self.addresses.len() as u32);
+        for (id, address) in &self.addresses {
+            buffer.put_slice(id);
+            address.encode(buffer);
+        }
         self.base.encode(buffer);
         buffer.put_u8(self.closure.is_some().into());
         self.closure.iter().for_each(|closure| closure.encode(buffer));
@@ -124,6 +168,11 @@ impl Record for Settings {
             salt: reader.read_array()?,
             owner: read_text(reader, "owner")?,
             witnesses: WitnessList::decode(reader)?,
+            addresses: BTreeMap::from_iter(
+                reader.read_list(|reader| {
+                    Ok((reader.read_array()?, WitnessAddress::decode(reader)?))
+                })?,
+            ),
             base: Heads::decode(reader)?,
             closure: reader
                 .read_bool("closure flag")?
@@ -154,9 +203,9 @@ impl Record for Phase {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.read_u8()? {
             0 => Ok(Self::Active),
-            1 => Ok(Self::Restored { origin: Checkpoint::decode(reader)? }),
+            1 => Ok(Self::Restored { origin: Origin::decode(reader)? }),
             2 => Ok(Self::Recovering {
-                origin: Checkpoint::decode(reader)?,
+                origin: Origin::decode(reader)?,
                 closure: Closure::decode(reader)?,
                 is_cutoff_fixed: reader.read_bool("cutoff flag")?,
             }),
@@ -165,18 +214,35 @@ impl Record for Phase {
     }
 }
 
+impl Record for Origin {
+    fn encode(&self, buffer: &mut BytesMut) {
+        self.checkpoint.encode(buffer);
+        buffer.put_slice(&self.fingerprint);
+        buffer.put_u8(self.is_confirmed.into());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            checkpoint: Checkpoint::decode(reader)?,
+            fingerprint: reader.read_array()?,
+            is_confirmed: reader.read_bool("confirmation flag")?,
+        })
+    }
+}
+
 impl Record for Closure {
     fn encode(&self, buffer: &mut BytesMut) {
         buffer.put_slice(&self.id);
         buffer.put_u64(self.cutoff_ms);
-        put_bytes(buffer, self.open_prefix.as_deref().unwrap_or_default().as_bytes());
+        buffer.put_u32(self.open_prefixes.len() as u32);
+        self.open_prefixes.iter().for_each(|prefix| put_bytes(buffer, prefix.as_bytes()));
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self {
             id: reader.read_array()?,
             cutoff_ms: reader.read_u64()?,
-            open_prefix: Some(read_text(reader, "ID prefix")?).filter(|prefix| !prefix.is_empty()),
+            open_prefixes: reader.read_list(|reader| read_text(reader, "ID prefix"))?,
         })
     }
 }

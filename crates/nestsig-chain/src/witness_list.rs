@@ -1,14 +1,37 @@
 //! Which witnesses vote on a store.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
-use nestsig_wire::{DecodeError, Reader, Record};
+use nestsig_wire::{DecodeError, Reader, Record, put_bytes};
 
 use crate::checkpoint::read_sequence;
+use crate::messages::read_text;
 
 /// Drawn at random when a witness creates its state, so one that has lost its state is another voter.
 pub type WitnessId = [u8; 16];
+
+/// How a coordinator reaches a store witness.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WitnessAddress {
+    /// The name in its certificate.
+    pub name: Arc<str>,
+    /// Where it listens.
+    pub address: Arc<str>,
+}
+
+impl Record for WitnessAddress {
+    fn encode(&self, buffer: &mut BytesMut) {
+        put_bytes(buffer, self.name.as_bytes());
+        put_bytes(buffer, self.address.as_bytes());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let name = read_text(reader, "witness name")?;
+        Ok(Self { name, address: read_text(reader, "witness address")? })
+    }
+}
 
 /// Returns how many of `witness_count` witnesses form a quorum. From two on, any two quorums share two.
 pub fn compute_quorum_size(witness_count: usize) -> usize {

@@ -1,19 +1,25 @@
 //! What a store witness holds, and the rule by which it changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
 use nestsig_wire::{DecodeError, Reader, Record, put_bytes};
 
 use crate::messages::{read_tag, read_text};
-use crate::{Advance, Chain, Checkpoint, Heads, Proposal, Reply, WitnessId, WitnessList};
+use crate::{
+    Advance, Chain, Checkpoint, Fingerprint, Heads, Position, Proposal, Reply, WitnessId,
+    WitnessList,
+};
 
 /// The most stores of one witness. Each save writes all of them.
 pub const MAX_STORE_COUNT: usize = 64;
 /// An entry keeps between this many and twice as many recent links in memory.
 const RECENT_LINK_COUNT: u64 = 4096;
-const FORMAT_VERSION: u8 = 1;
+/// An entry remembers this many confirmed checkpoints, and saves the latest few of them.
+const MAX_FINGERPRINT_COUNT: usize = 65_536;
+const SAVED_FINGERPRINT_COUNT: usize = 64;
+const FORMAT_VERSION: u8 = 2;
 
 /// A witness's identity and its entries. The encoding is what it saves.
 #[derive(Clone, Debug)]
@@ -29,6 +35,12 @@ struct Entry {
     checkpoint: Checkpoint,
     replaced: Checkpoint,
     latest_id_time_ms: u64,
+    latest_answer: Position,
+    /// The latest confirmed checkpoints, oldest first. They tell an older copy from a fork. A missing one
+    /// only makes a recovery assume a fork, so a new one needs no save of its own.
+    confirmed_fingerprints: VecDeque<Fingerprint>,
+    /// That of the last fingerprint, unless it was read from a file.
+    confirmed_position: Position,
     /// Tells a recovery of an older copy which witnesses vote now.
     witnesses: WitnessList,
     /// Ends at `checkpoint`. It shows a coordinator that a peer's later proposal includes its own, which
@@ -41,9 +53,10 @@ struct Entry {
 impl Entry {
     /// Returns whether the saved state has changed.
     fn advance(&mut self, request: &Advance) -> bool {
-        let previous = (self.checkpoint.clone(), self.latest_id_time_ms);
+        let previous = (self.checkpoint.clone(), (self.latest_id_time_ms, self.latest_answer));
         let mut has_list_changed = false;
         let confirmed = &request.confirmed;
+        self.record_confirmed(confirmed);
         // A lagging, restored or outvoted witness catches up here.
         if confirmed.supersedes(&self.checkpoint) && *confirmed != self.checkpoint {
             self.replace_chain(confirmed.branch, Chain::from(&confirmed.heads));
@@ -58,7 +71,20 @@ impl Entry {
             }
         }
         self.latest_id_time_ms = self.latest_id_time_ms.max(request.latest_id_time_ms);
-        has_list_changed || (&self.checkpoint, self.latest_id_time_ms) != (&previous.0, previous.1)
+        self.latest_answer = self.latest_answer.max(request.latest_answer);
+        has_list_changed
+            || self.checkpoint != previous.0
+            || (self.latest_id_time_ms, self.latest_answer) != previous.1
+    }
+
+    fn record_confirmed(&mut self, confirmed: &Checkpoint) {
+        if confirmed.get_position() > self.confirmed_position {
+            self.confirmed_position = confirmed.get_position();
+            if self.confirmed_fingerprints.len() == MAX_FINGERPRINT_COUNT {
+                self.confirmed_fingerprints.pop_front();
+            }
+            self.confirmed_fingerprints.push_back(confirmed.compute_fingerprint());
+        }
     }
 
     /// Takes the `list` of a checkpoint that it has just accepted, and returns whether the saved list has changed.
@@ -135,6 +161,10 @@ impl WitnessState {
             checkpoint: entry.checkpoint.clone(),
             has_proposal: request.proposal.as_ref().is_some_and(|other| entry.has_proposal(other)),
             latest_id_time_ms: entry.latest_id_time_ms,
+            latest_answer: entry.latest_answer,
+            origin: request.origin,
+            is_origin_confirmed: request.origin != Fingerprint::default()
+                && entry.confirmed_fingerprints.contains(&request.origin),
             replaced: entry.replaced.clone(),
             witnesses: entry.witnesses.clone(),
         };
@@ -161,6 +191,11 @@ impl Record for WitnessState {
             entry.replaced.encode(buffer);
             buffer.put_u64(entry.latest_id_time_ms);
             entry.witnesses.encode(buffer);
+            entry.latest_answer.encode(buffer);
+            let fingerprints = entry.confirmed_fingerprints.iter().rev();
+            let fingerprints = fingerprints.take(SAVED_FINGERPRINT_COUNT).rev();
+            buffer.put_u32(fingerprints.len() as u32);
+            fingerprints.for_each(|fingerprint| buffer.put_slice(fingerprint));
         }
     }
 
@@ -177,6 +212,9 @@ impl Record for WitnessState {
                 replaced: Checkpoint::decode(reader)?,
                 latest_id_time_ms: reader.read_u64()?,
                 witnesses: WitnessList::decode(reader)?,
+                latest_answer: Position::decode(reader)?,
+                confirmed_fingerprints: reader.read_list(Reader::read_array)?.into(),
+                confirmed_position: Position::default(),
             };
             Ok((key, entry))
         })?;
@@ -267,6 +305,26 @@ mod tests {
         let expected = send_request(&mut state, &request);
         let mut decoded = WitnessState::decode(&mut Reader::new(encode_frame([state]))).unwrap();
         assert_eq!(send_request(&mut decoded, &Advance::default()), expected);
+    }
+
+    #[test]
+    fn witness_remembers_only_confirmed_checkpoints_and_saves_the_latest() {
+        let mut state = WitnessState::new([1; _]);
+        let create_prefix = |length| create_checkpoint(0, &vec![1; length]);
+        for length in 1..=SAVED_FINGERPRINT_COUNT + 1 {
+            let request = Advance { confirmed: create_prefix(length), ..Advance::default() };
+            send_request(&mut state, &request);
+        }
+        propose(&mut state, 0, &[1; SAVED_FINGERPRINT_COUNT + 2]);
+        let saved = WitnessState::decode(&mut Reader::new(encode_frame([state.clone()]))).unwrap();
+        for (mut state, expected) in [(state, [true, true, false]), (saved, [false, true, false])] {
+            let actual = [1, 2, SAVED_FINGERPRINT_COUNT + 2].map(|length| {
+                let origin = create_prefix(length).compute_fingerprint();
+                send_request(&mut state, &Advance { origin, ..Advance::default() })
+                    .is_origin_confirmed
+            });
+            assert_eq!(actual, expected);
+        }
     }
 
     #[test]

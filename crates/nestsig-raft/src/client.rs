@@ -79,8 +79,10 @@ impl Client {
         if (1..=MAX_OPERATION_ENTRIES).contains(&entries.len()) && byte_count <= PAGE_BYTES {
             return self.await_call(batcher.submit_entries(entries, branch, since.clone())).await;
         }
-        let calls = (split_entries(&entries).into_iter())
+        let mut calls = (split_entries(&entries).into_iter())
             .map(|part| self.await_call(batcher.submit_entries(part, branch, since.clone())));
+        // The first entry may be a write intent, without which no other must commit.
+        try_join_all(calls.by_ref().take(1)).await?;
         // `QueueFull` would promise that no part was written.
         try_join_all(calls).await.map_err(|error| match error {
             StoreError::QueueFull { .. } => StoreError::Unavailable(error.to_string()),

@@ -148,12 +148,16 @@ pub(crate) fn create_machine(config: &CoordinatorConfig) -> Result<Coordinator> 
     start_machine(build_machine_config(config, read_audit_key(config)?)?)
 }
 
-/// Returns a machine that only talks to the store and its witnesses.
-pub(crate) fn create_childless_machine(config: &CoordinatorConfig) -> Result<Coordinator> {
+/// Returns a machine that only talks to the store and the witnesses of `store`.
+pub(crate) fn create_childless_machine(
+    config: &CoordinatorConfig,
+    store: StoreWitnessConfig,
+) -> Result<Coordinator> {
     let config = build_machine_config(config, AuditSecretKey::from_bytes(&*generate_seed()?))?;
     start_machine(nestsig_coordinator::CoordinatorConfig {
         children: Vec::new(),
         trees: Vec::new(),
+        store,
         ..config
     })
 }

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use nestsig_chain::{Checkpoint, Closure, Phase};
+use nestsig_chain::{Checkpoint, Closure, Phase, Settings};
 use nestsig_config::CoordinatorConfig;
-use nestsig_coordinator::{Coordinator, RecoveryOptions, StoreEffect, StoreState, StoreStatus};
+use nestsig_coordinator::{
+    Coordinator, RecoveryOptions, StoreEffect, StoreState, StoreStatus, StoreWitnessConfig,
+};
 use nestsig_runtime::{Handle, IoThread};
 use nestsig_store::RecordStore;
 use tokio::time::sleep;
 
-use crate::coordinator::build_witness_config;
-use crate::coordinator::{build_node_options, create_childless_machine};
+use crate::coordinator::{build_node_options, build_witness_config, create_childless_machine};
+use crate::unreadable_keys::run_request;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a command waits for a witness that does not answer.
@@ -30,22 +32,23 @@ impl WitnessClient {
     /// Returns once every witness has answered, or after [`CONNECT_TIMEOUT`].
     async fn connect(
         config: &CoordinatorConfig,
+        witness_config: StoreWitnessConfig,
         store: Option<Arc<dyn RecordStore>>,
     ) -> Result<Self> {
         let perform_effect = move |StoreEffect { id, request }, handle: &Handle<Coordinator>| {
             let (Some(store), handle) = (store.clone(), handle.clone()) else { return };
             tokio::spawn(async move {
-                let result = store.run_request(request).await;
+                let result = run_request(&*store, request).await;
                 handle.apply_update(Box::new(move |machine, now| {
                     machine.finish_store_request(now, id, result)
                 }));
             });
         };
         let (thread, options) = (IoThread::start()?, build_node_options(config)?);
-        let handle =
-            thread.spawn_node(create_childless_machine(config)?, options, perform_effect)?;
-        let (client, witness_count) =
-            (Self { handle, _thread: thread }, config.store.get_witnesses().len());
+        let witness_count = witness_config.witnesses.len();
+        let machine = create_childless_machine(config, witness_config)?;
+        let client =
+            Self { handle: thread.spawn_node(machine, options, perform_effect)?, _thread: thread };
         client
             .wait_for_status(CONNECT_TIMEOUT, |status| status.witnessed.len() == witness_count)
             .await?;
@@ -76,7 +79,35 @@ impl WitnessClient {
 
 /// Returns the checkpoint of each witness that answers.
 pub async fn collect_checkpoints(config: &CoordinatorConfig) -> Result<Vec<Checkpoint>> {
-    Ok(WitnessClient::connect(config, None).await?.get_status().await?.witnessed)
+    query_witnesses(config, build_witness_config(config)).await
+}
+
+async fn query_witnesses(
+    config: &CoordinatorConfig,
+    witness_config: StoreWitnessConfig,
+) -> Result<Vec<Checkpoint>> {
+    Ok(WitnessClient::connect(config, witness_config, None).await?.get_status().await?.witnessed)
+}
+
+/// Fails if a witness that `settings` lists and `config` omits still holds the store, since no recovery fences it.
+async fn check_replaced_witnesses(config: &CoordinatorConfig, settings: &Settings) -> Result<()> {
+    let configured = build_witness_config(config);
+    let mut witnesses = Vec::from_iter(settings.addresses.values().cloned());
+    witnesses.retain(|listed| configured.witnesses.iter().all(|other| other.name != listed.name));
+    let names = Vec::from_iter(
+        witnesses.iter().map(|witness| format!("{} at {}", witness.name, witness.address)),
+    );
+    let checkpoints =
+        query_witnesses(config, StoreWitnessConfig { witnesses, ..configured }).await?;
+    let running_count =
+        checkpoints.iter().filter(|checkpoint| !checkpoint.heads.is_empty()).count();
+    ensure!(
+        running_count == 0,
+        "--replace-witnesses: expected the replaced witnesses to be stopped, but {running_count} of {} still \
+         run and would accept another copy of the store; stop them for good, or add them to store.witnesses",
+        names.join(", ")
+    );
+    Ok(())
 }
 
 /// What `store recover` has found.
@@ -93,7 +124,7 @@ pub async fn recover_store(
     store: Arc<dyn RecordStore>,
     options: RecoveryOptions,
 ) -> Result<Recovery> {
-    let client = WitnessClient::connect(config, Some(store)).await?;
+    let client = WitnessClient::connect(config, build_witness_config(config), Some(store)).await?;
     let previous = client.wait_for_status(RECOVERY_TIMEOUT, |status| status.is_loaded).await?;
     if let Some(settings) = &previous.settings {
         let (expected, actual) = (&settings.owner, build_witness_config(config).format_owner());
@@ -103,6 +134,9 @@ pub async fn recover_store(
             "the witnesses know this store as `{expected}`, but node.name and store.name give \
              `{actual}`; restore those names, or stop every other copy and add --replace-witnesses"
         );
+        if options.replaces_witnesses {
+            check_replaced_witnesses(config, settings).await?;
+        }
     }
     let branch =
         (client.handle.call_machine(|machine, _| machine.begin_store_recovery(options)).await)

@@ -32,7 +32,10 @@ fn remove_key(request: &mut Request, error: StoreError) -> Result<usize, StoreEr
             let index = entries.iter().position(|entry| entry.key == key);
             index.inspect(|index| drop(entries.remove(*index)))
         }
-        Request::Write(Write { change: Change::Expire { .. } | Change::Configure(_), .. }) => None,
+        Request::Scan(_)
+        | Request::Write(Write { change: Change::Expire { .. } | Change::Configure(_), .. }) => {
+            None
+        }
     };
     index.inspect(|_| tracing::error!(%error, "a record is unreadable")).ok_or(error)
 }

@@ -22,6 +22,11 @@ pub(crate) fn read_required_horizon(rocksdb: &DB) -> Result<Horizon, StoreError>
     Ok(Horizon::decode(rocksdb.get(REQUIRED_HORIZON_KEY)?.as_deref()))
 }
 
+/// The deletion of a separate value causes a purge, which no system record needs.
+fn is_new_value_inline(key: &[u8], value: &[u8]) -> bool {
+    value.len() < MIN_SEPARATE_VALUE_BYTES || is_system_key(key)
+}
+
 /// Record changes that commit atomically. Each call sees the effects of earlier calls.
 ///
 /// The caller stages the link of its changes. The returned values are provisional until [`Self::commit`] succeeds. After a failed call the
@@ -63,7 +68,7 @@ impl<'engine> RecordBatch<'engine> {
                 Some(current) => Some(current.value),
                 None if self.update.horizon.refuses_key(&entry.key) => None,
                 None => {
-                    self.put_record(entry.clone(), entry.value.len() < MIN_SEPARATE_VALUE_BYTES)?;
+                    self.put_record(entry.clone(), is_new_value_inline(&entry.key, &entry.value))?;
                     Some(entry.value.clone())
                 }
             });
@@ -109,7 +114,7 @@ impl<'engine> RecordBatch<'engine> {
         let is_inline = match self.read_value(&key)? {
             Some(current) if current.value == value => return Ok(()),
             Some(current) => self.discard_value(&key, &current).map(|()| true)?,
-            None => value.len() < MIN_SEPARATE_VALUE_BYTES || is_system_key(&key),
+            None => is_new_value_inline(&key, &value),
         };
         self.put_record(Entry { key, value }, is_inline)
     }

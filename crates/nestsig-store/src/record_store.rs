@@ -61,7 +61,8 @@ pub enum Consistency {
 ///
 /// Every result has one element per input, in input order. Calls may run concurrently, and
 /// concurrent writes share syncs, so a caller should not wait for one batch before it submits the
-/// next. A batch is not atomic. Dropping a future does not cancel its write.
+/// next. A batch is not atomic, but no entry commits before its first one. Dropping a future does not
+/// cancel its write.
 #[async_trait]
 pub trait RecordStore: Send + Sync + 'static {
     /// Returns the durable value of each key. No witness can check the result, so it is never an answer.
@@ -77,6 +78,10 @@ pub trait RecordStore: Send + Sync + 'static {
     async fn run_request(&self, request: Request) -> Result<Response, StoreError> {
         match request {
             Request::Get(keys) => self.get(keys, Consistency::Local).await.map(Response::Values),
+            Request::Scan(start_key) => {
+                let keys = self.scan_readable_keys(start_key).await?;
+                Ok(Response::Values(keys.into_iter().map(Some).collect()))
+            }
             Request::Read(read) => self.read_snapshot(read).await.map(Response::Snapshot),
             Request::Write(write) => self.write_change(write).await.map(Response::Snapshot),
         }

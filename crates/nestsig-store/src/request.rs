@@ -168,6 +168,8 @@ impl CommitDigest {
 pub enum Request {
     /// [`RecordStore::get`](crate::RecordStore::get) with [`Consistency::Local`](crate::Consistency::Local).
     Get(Vec<Bytes>),
+    /// [`RecordStore::scan_readable_keys`](crate::RecordStore::scan_readable_keys).
+    Scan(Bytes),
     /// [`RecordStore::read_snapshot`](crate::RecordStore::read_snapshot).
     Read(Read),
     /// [`RecordStore::write_change`](crate::RecordStore::write_change).
@@ -177,7 +179,7 @@ pub enum Request {
 /// The result of a [`Request`].
 #[derive(Clone)]
 pub enum Response {
-    /// That of [`Request::Get`].
+    /// That of [`Request::Get`], or the keys of [`Request::Scan`].
     Values(Values),
     /// That of the others.
     Snapshot(Snapshot),

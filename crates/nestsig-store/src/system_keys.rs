@@ -2,6 +2,8 @@
 
 /// Holds the [`Horizon`](crate::Horizon), once retention has started.
 pub const HORIZON_KEY: &[u8] = b"\0horizon";
+/// Starts the key of a *write intent*, which lists the records of an insertion until that is known to be confirmed.
+pub const INTENT_KEY_PREFIX: &[u8] = b"\0intent";
 /// Is above every system key.
 pub const FIRST_CLIENT_KEY: &[u8] = &[1];
 /// Releases up to 21bc6881 marked each commit with a *position*: a record whose key is this prefix, a

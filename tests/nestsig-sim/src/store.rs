@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestsig_records::records::{StoredRecord, decode_record, encode_key};
 use nestsig_store::testing::MemoryStore;
-use nestsig_store::{Change, Request, Response, StoreError, Write};
+use nestsig_store::{Change, Request, Response, StoreError, Write, is_system_key};
 use rand::RngExt;
 
 use crate::driver::Input;
@@ -203,6 +203,15 @@ impl Simulation {
             return self.start_member_request(id, serial_number, operation);
         }
         let replica = self.processes[id].replica;
+        if matches!(operation, Request::Scan(_)) {
+            let input = Input::FinishStoreOperation(
+                serial_number,
+                self.store.apply_operation(self.now, replica, &operation),
+            );
+            return self.schedule_task(self.timing.network, move |simulation| {
+                simulation.deliver_input(id, input)
+            });
+        }
         if matches!(operation, Request::Get(_)) && !self.store.copies.is_empty() {
             // A failover can fall between this read and the next operation.
             let copy_index = match self.rng.random_ratio(1, 8) {
@@ -259,14 +268,14 @@ impl Simulation {
         Err(StoreError::Unavailable(format!("simulated fault: {fault:?}")))
     }
 
-    /// Keeps a random subset of an unsynced write's entries.
+    /// Keeps a random subset of an unsynced write's entries, and the write intent that precedes them.
     fn apply_partially(&mut self, replica: usize, mut operation: Request) {
         if let Request::Write(Write {
             change: Change::Insert(entries) | Change::Erase(entries),
             ..
         }) = &mut operation
         {
-            entries.retain(|_| self.rng.random());
+            entries.retain(|entry| is_system_key(&entry.key) || self.rng.random());
         }
         drop(self.store.apply_operation(self.now, replica, &operation));
     }

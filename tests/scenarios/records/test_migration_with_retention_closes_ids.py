@@ -7,7 +7,7 @@ Expected: the migration loses nothing, so no ID is closed. With `--control`, the
 import time
 
 from support.api import describe_answer, sign_until_recorded, start_retention_clock
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.config import set_store_options
 from support.processes import stop_process
@@ -15,7 +15,6 @@ from support.recovery import create_backup, recover_store, restore_backup
 from support.store_witnesses import start_processes
 
 
-@known_issue
 def test_migration_with_retention_closes_ids():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

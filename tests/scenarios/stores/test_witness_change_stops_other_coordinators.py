@@ -7,14 +7,13 @@ only one witness is replaced.
 import time
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path, get_listen_address, replace_text
 from support.processes import reload_process
 from support.store_witnesses import create_store_witness, find_store_witnesses
 
 
-@known_issue
 def test_witness_change_stops_other_coordinators():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         coordinator = cluster.find_processes("coordinator")[0]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use nestsig_chain::ClosureId;
+pub use nestsig_chain::WitnessAddress as StoreWitnessAddress;
 
 /// The store's witnesses, and the names under which they know it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -15,15 +16,6 @@ pub struct StoreWitnessConfig {
     pub witnesses: Vec<StoreWitnessAddress>,
     /// The accepted loss after which the clients have repeated their erasures.
     pub repeated_erasures: Option<ClosureId>,
-}
-
-/// One store witness.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StoreWitnessAddress {
-    /// The name in its certificate.
-    pub name: Arc<str>,
-    /// Where it listens.
-    pub address: Arc<str>,
 }
 
 impl StoreWitnessConfig {

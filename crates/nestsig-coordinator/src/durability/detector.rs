@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nestsig_chain::{Advance, Closure, Heads, Phase, Settings};
+use nestsig_chain::{Advance, Closure, Heads, Phase, Position, Settings};
 use nestsig_records::records::{ReservationRecord, SessionRecord, StoredRecord};
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_store::{
@@ -15,12 +15,15 @@ use nestsig_wire::machine::{Action, Event, Metric, StateMachine};
 
 use super::closure::is_closed;
 use super::history::History;
+use super::intent_log::{IntentLog, Invalidation};
+use super::intents::IntentId;
 use super::operation::{Freshness, PendingResult, is_expired, omit_closed_keys};
-use super::recovery::begin_recovery;
-use super::transitions::Transitions;
+use super::recovery::{RecoveryEnd, begin_recovery, finish_recovery};
+use super::transitions::{Transitions, create_configuration};
 use super::witness_links::{ReplyIndex, RequestIndex, WitnessLinks};
 use super::{
-    RecoveryOptions, StoreOperation, StoreResult, StoreState, StoreStatus, StoreWitnessConfig,
+    EXPIRED_VALUE, RecoveryOptions, StoreOperation, StoreResult, StoreState, StoreStatus,
+    StoreWitnessConfig,
 };
 
 /// The store is checked this often even without calls.
@@ -62,13 +65,21 @@ impl Schedule {
     }
 }
 
+/// Who receives a result that the witnesses have checked.
+enum Recipient<Caller> {
+    Caller(Caller),
+    IntentLog,
+}
+
 /// Why an operation runs.
 enum Purpose<Caller> {
-    Caller(Caller),
+    Caller(Recipient<Caller>),
     /// A read without keys. It finds out the store's state, and brings the history up to date.
     Check,
     /// A change of the settings. The check that follows tells whether it has applied.
     Transition,
+    /// A step that precedes the end of a recovery, which has this change of the settings.
+    Invalidation(Box<(Invalidation, Configuration)>),
 }
 
 struct Operation<Caller> {
@@ -76,6 +87,16 @@ struct Operation<Caller> {
     operation: StoreOperation,
     /// The first request that followed the arrival of each of its calls.
     ask_index: RequestIndex,
+    /// Whether a client may learn its result.
+    is_answer: bool,
+    /// The intent of each of its runs.
+    intent_ids: Vec<Option<IntentId>>,
+}
+
+impl<Caller> Operation<Caller> {
+    fn new(purpose: Purpose<Caller>, operation: StoreOperation, ask_index: RequestIndex) -> Self {
+        Self { purpose, operation, ask_index, is_answer: false, intent_ids: Vec::new() }
+    }
 }
 
 struct RunningOperation<Caller> {
@@ -83,6 +104,7 @@ struct RunningOperation<Caller> {
     since: Heads,
     first_later_reply: ReplyIndex,
     closed_indexes: Vec<usize>,
+    has_intent: bool,
 }
 
 struct WaitingOperation<Caller> {
@@ -112,14 +134,17 @@ pub(crate) struct RollbackDetector<Caller> {
     history: History,
     links: WitnessLinks,
     transitions: Transitions,
+    intent_log: IntentLog,
     /// Whether a snapshot of the history's chain was fresh. An unchecked copy must not advance a lagging witness.
     may_propose: bool,
     /// The latest time in the ID of a record that a result had, here or at a witness.
     latest_id_time_ms: u64,
+    /// The latest state that such a result came from.
+    latest_answer: Position,
     queued: VecDeque<Operation<Caller>>,
     running: BTreeMap<u64, RunningOperation<Caller>>,
     waiting: Vec<WaitingOperation<Caller>>,
-    finished: VecDeque<(Caller, StoreResult)>,
+    finished: VecDeque<(Recipient<Caller>, StoreResult)>,
     next_effect_id: u64,
     /// Whether a reply or a snapshot has arrived since `waiting` was last examined.
     has_news: bool,
@@ -140,8 +165,10 @@ impl<Caller> RollbackDetector<Caller> {
             history: History::default(),
             links: WitnessLinks::new(hash_parts("nestsig/store-challenge", &[&seed])),
             transitions: Transitions::default(),
+            intent_log: IntentLog::new(hash_parts("nestsig/intent-seed", &[&seed])),
             may_propose: false,
             latest_id_time_ms: 0,
+            latest_answer: Position::default(),
             queued: VecDeque::new(),
             running: BTreeMap::new(),
             waiting: Vec::new(),
@@ -179,15 +206,20 @@ impl<Caller> RollbackDetector<Caller> {
         self.links.record_call(connection_id, id)
     }
 
-    /// Queues `operation`. Without an `ask_index` it counts as a call that arrives now.
+    /// Queues `operation`. Without an `ask_index` it is maintenance, and counts as a call that arrives now.
     pub(crate) fn submit_operation(
         &mut self,
         caller: Caller,
         operation: StoreOperation,
         ask_index: Option<RequestIndex>,
     ) {
+        let is_answer = ask_index.is_some() || matches!(operation, StoreOperation::Write(_));
         let ask_index = ask_index.unwrap_or(self.links.get_next_request_index());
-        self.queue_operation(Operation { purpose: Purpose::Caller(caller), operation, ask_index });
+        let purpose = Purpose::Caller(Recipient::Caller(caller));
+        self.queue_operation(Operation {
+            is_answer,
+            ..Operation::new(purpose, operation, ask_index)
+        });
     }
 
     /// Commits a new branch, and returns its number. The store serves again once the witnesses have moved to it.
@@ -204,7 +236,15 @@ impl<Caller> RollbackDetector<Caller> {
     }
 
     pub(crate) fn pop_result(&mut self) -> Option<(Caller, StoreResult)> {
-        self.finished.pop_front()
+        loop {
+            match self.finished.pop_front()? {
+                (Recipient::Caller(caller), result) => return Some((caller, result)),
+                (Recipient::IntentLog, result) => {
+                    let operation = self.intent_log.finish_operation(result.ok());
+                    self.queue_log_operation(operation);
+                }
+            }
+        }
     }
 
     pub(crate) fn get_state(&self) -> &StoreState {
@@ -291,10 +331,15 @@ impl<Caller> RollbackDetector<Caller> {
             self.next_check = Schedule::Running;
             let ask_index = self.links.get_next_request_index();
             let operation = StoreOperation::Read(Vec::new());
-            self.queued.push_front(Operation { purpose: Purpose::Check, operation, ask_index });
+            self.queued.push_front(Operation::new(Purpose::Check, operation, ask_index));
             if self.state != StoreState::Trusted {
                 self.links.redial_witnesses(actions);
             }
+        }
+        if self.state == StoreState::Trusted {
+            let commit_count = self.history.get_checkpoint().heads.count_commits();
+            let operation = self.intent_log.start_operation(now, commit_count);
+            self.queue_log_operation(operation);
         }
         for operation in std::mem::take(&mut self.queued) {
             if self.state == StoreState::Trusted || !matches!(operation.purpose, Purpose::Caller(_))
@@ -305,16 +350,19 @@ impl<Caller> RollbackDetector<Caller> {
             }
         }
         let (settings, history) = (self.get_own_settings(), &self.history);
-        let is_recovering = settings
-            .as_ref()
-            .is_some_and(|settings| matches!(settings.phase, Phase::Recovering { .. }));
+        let origin = settings.as_ref().and_then(|settings| match &settings.phase {
+            Phase::Recovering { origin, .. } => Some(origin.fingerprint),
+            Phase::Active | Phase::Restored { .. } => None,
+        });
         let create_request = || {
-            let has_proposal = history.is_loaded() && (self.may_propose || is_recovering);
+            let has_proposal = history.is_loaded() && (self.may_propose || origin.is_some());
             let request = Advance {
                 confirmed: history.get_confirmed().clone(),
                 confirmed_witnesses: history.get_confirmed_witnesses().clone(),
                 proposal: has_proposal.then(|| history.create_proposal()),
                 latest_id_time_ms: self.latest_id_time_ms,
+                latest_answer: self.latest_answer,
+                origin: origin.unwrap_or_default(),
                 ..Advance::default()
             };
             (request, has_proposal.then(|| history.get_checkpoint().clone()))
@@ -381,39 +429,80 @@ impl<Caller> RollbackDetector<Caller> {
         }
     }
 
+    fn queue_log_operation(&mut self, operation: Option<StoreOperation>) {
+        let Some(operation) = operation else { return };
+        let purpose = Purpose::Caller(Recipient::IntentLog);
+        self.queue_operation(Operation::new(
+            purpose,
+            operation,
+            self.links.get_next_request_index(),
+        ));
+    }
+
     fn queue_transition(&mut self, configuration: Configuration) {
+        let write = StoreOperation::Write(Change::Configure(Box::new(configuration)));
+        self.queue_transition_step(Purpose::Transition, write);
+    }
+
+    fn queue_transition_step(&mut self, purpose: Purpose<Caller>, operation: StoreOperation) {
         self.next_transition = Schedule::Running;
-        self.queued.push_back(Operation {
-            purpose: Purpose::Transition,
-            operation: StoreOperation::Write(Change::Configure(Box::new(configuration))),
-            ask_index: RequestIndex::default(),
-        });
+        self.queued.push_back(Operation::new(purpose, operation, RequestIndex::default()));
+    }
+
+    fn end_recovery(&mut self, RecoveryEnd { settings, fork_closure }: RecoveryEnd) {
+        let configuration = create_configuration(&settings, &self.history);
+        let Some(closure) = fork_closure else { return self.queue_transition(configuration) };
+        let (invalidation, scan) = Invalidation::start(closure);
+        self.queue_transition_step(
+            Purpose::Invalidation(Box::new((invalidation, configuration))),
+            scan,
+        );
+    }
+
+    fn continue_invalidation(
+        &mut self,
+        mut state: Box<(Invalidation, Configuration)>,
+        values: Values,
+    ) {
+        if self.history.get_settings_value() != state.1.expected_settings.as_ref()
+            || !self.history.is_loaded()
+        {
+            (self.next_transition, self.has_news) = (Schedule::Due, true);
+            return;
+        }
+        match state.0.finish_operation(values) {
+            Some(operation) => self.queue_transition_step(Purpose::Invalidation(state), operation),
+            None => self.queue_transition(state.1),
+        }
     }
 
     fn plan_transition(&mut self, now: Instant) {
         if !self.next_transition.is_due(now) || !self.history.is_loaded() {
             return;
         }
-        let configuration = if self.history.get_settings().is_none() {
-            let (owner, salt) = (self.owner.clone(), self.draw_salt());
-            Transitions::create_first_settings(owner, salt, &self.links)
-        } else {
-            let may_change = |settings: &Arc<Settings>| match settings.phase {
-                Phase::Active => self.state == StoreState::Trusted,
-                Phase::Recovering { .. } => true,
-                Phase::Restored { .. } => false,
-            };
-            let settings = self.get_own_settings().filter(may_change);
-            settings.filter(|_| self.history.are_settings_confirmed()).and_then(|settings| {
+        let settings = self.get_own_settings().filter(|_| self.history.are_settings_confirmed());
+        let configuration = match settings {
+            None if self.history.get_settings().is_none() => {
+                let (owner, salt) = (self.owner.clone(), self.draw_salt());
+                Transitions::create_first_settings(owner, salt, &self.links)
+            }
+            Some(settings) if settings.phase != Phase::Active => {
+                let end = finish_recovery(&settings, &self.history, &self.links);
+                return end.into_iter().for_each(|end| self.end_recovery(end));
+            }
+            Some(settings) if self.state == StoreState::Trusted => {
                 self.transitions.create_next_settings(&settings, &self.history, &self.links)
-            })
+            }
+            _ => None,
         };
         configuration.into_iter().for_each(|configuration| self.queue_transition(configuration));
     }
 
-    fn start_operation(&mut self, operation: Operation<Caller>) -> StoreEffect {
+    fn start_operation(&mut self, mut operation: Operation<Caller>) -> StoreEffect {
         let (since, mut closed_indexes) = (self.history.get_since(), Vec::new());
+        let mut intent_id = None;
         let request = match &operation.operation {
+            StoreOperation::Scan(start_key) => Request::Scan(start_key.clone()),
             StoreOperation::Peek(keys) => Request::Get(keys.clone()),
             StoreOperation::Read(keys) => {
                 let replies = self.links.iterate_replies();
@@ -421,8 +510,9 @@ impl<Caller> RollbackDetector<Caller> {
                 Request::Read(Read { keys: keys.clone(), since: since.clone(), witnessed })
             }
             StoreOperation::Write(change) => {
-                let open_change;
+                let mut open_change;
                 (open_change, closed_indexes) = omit_closed_keys(change, self.get_closure());
+                intent_id = self.intent_log.prepend_intent(&mut open_change);
                 let branch = self.history.get_checkpoint().branch;
                 Request::Write(Write { change: open_change, branch, since: since.clone() })
             }
@@ -431,26 +521,47 @@ impl<Caller> RollbackDetector<Caller> {
         let is_write = |running: &RunningOperation<_>| {
             matches!(running.operation.operation, StoreOperation::Write(_))
         };
-        if !matches!(request, Request::Get(_)) || !self.running.values().any(is_write) {
+        let needs_request = match request {
+            Request::Scan(_) => false,
+            Request::Get(_) => !self.running.values().any(is_write),
+            Request::Read(_) | Request::Write(_) => true,
+        };
+        if needs_request {
             self.links.require_request(operation.ask_index);
         }
         let (id, first_later_reply) = (self.next_effect_id, self.links.get_next_reply_index());
         self.next_effect_id += 1;
-        self.running
-            .insert(id, RunningOperation { operation, since, first_later_reply, closed_indexes });
+        if intent_id.is_some() || !operation.intent_ids.is_empty() {
+            operation.intent_ids.push(intent_id);
+        }
+        let has_intent = intent_id.is_some();
+        self.running.insert(
+            id,
+            RunningOperation { operation, since, first_later_reply, closed_indexes, has_intent },
+        );
         StoreEffect { id, request }
     }
 
     fn finish_peek(&mut self, mut operation: Operation<Caller>, values: Values) {
         let (horizon, closure) = (self.history.get_horizon(), self.get_closure());
-        let has_expired_key = (operation.operation.iterate_keys().zip(&values))
-            .any(|(key, value)| value.is_none() && is_expired(horizon, closure, key));
+        let has_expired_key =
+            (operation.operation.iterate_keys().zip(&values)).any(|(key, value)| match value {
+                Some(value) => value == EXPIRED_VALUE,
+                None => is_expired(horizon, closure, key),
+            });
         if has_expired_key {
             operation.operation =
                 StoreOperation::Read(operation.operation.iterate_keys().cloned().collect());
-            self.queue_operation(operation);
-        } else if let Purpose::Caller(caller) = operation.purpose {
-            self.finished.push_back((caller, Ok(values)));
+            return self.queue_operation(operation);
+        }
+        self.finish_unchecked(operation, values);
+    }
+
+    fn finish_unchecked(&mut self, operation: Operation<Caller>, values: Values) {
+        match operation.purpose {
+            Purpose::Caller(caller) => self.finished.push_back((caller, Ok(values))),
+            Purpose::Invalidation(state) => self.continue_invalidation(state, values),
+            Purpose::Check | Purpose::Transition => {}
         }
     }
 
@@ -458,9 +569,11 @@ impl<Caller> RollbackDetector<Caller> {
         &mut self,
         now: Instant,
         running: RunningOperation<Caller>,
-        snapshot: Snapshot,
+        mut snapshot: Snapshot,
     ) {
-        let RunningOperation { operation, since, first_later_reply, closed_indexes } = running;
+        let RunningOperation { operation, since, first_later_reply, closed_indexes, has_intent } =
+            running;
+        snapshot.values.drain(..snapshot.values.len().min(has_intent.into()));
         let settings = match self.history.decode_settings(&snapshot) {
             Ok(settings) => settings,
             Err(error) => {
@@ -469,7 +582,8 @@ impl<Caller> RollbackDetector<Caller> {
                 return self.fail_operation(now, operation, StoreError::Unavailable(cause));
             }
         };
-        let previous = (self.history.get_checkpoint().clone(), self.latest_id_time_ms);
+        let previous =
+            (self.history.get_checkpoint().clone(), self.latest_id_time_ms, self.latest_answer);
         let does_fit = self.history.record_snapshot(&snapshot, settings.clone(), &since);
         if !does_fit || self.history.get_checkpoint().branch != previous.0.branch {
             self.may_propose = false;
@@ -485,15 +599,20 @@ impl<Caller> RollbackDetector<Caller> {
             settings,
             &closed_indexes,
             first_later_reply,
+            operation.is_answer,
         );
         match (result, &operation.purpose) {
             (Err(cause), _) => self.fail_operation(now, operation, StoreError::Unavailable(cause)),
             (Ok(_), Purpose::Transition) => self.next_transition = Schedule::Due,
+            (Ok(result), Purpose::Invalidation(_)) => {
+                self.finish_unchecked(operation, result.into_values())
+            }
             (Ok(_), Purpose::Caller(_)) if self.state.describe_failure().is_some() => {
                 self.queue_operation(operation)
             }
             (Ok(result), Purpose::Caller(_) | Purpose::Check) => {
                 self.latest_id_time_ms = self.latest_id_time_ms.max(result.get_latest_id_time_ms());
+                self.latest_answer = self.latest_answer.max(result.get_answer_position());
                 self.waiting.push(WaitingOperation {
                     operation,
                     result,
@@ -503,7 +622,9 @@ impl<Caller> RollbackDetector<Caller> {
                 });
             }
         }
-        if (self.history.get_checkpoint(), self.latest_id_time_ms) != (&previous.0, previous.1) {
+        if (self.history.get_checkpoint(), self.latest_id_time_ms, self.latest_answer)
+            != (&previous.0, previous.1, previous.2)
+        {
             self.links.require_request(self.links.get_next_request_index());
         }
     }
@@ -517,7 +638,7 @@ impl<Caller> RollbackDetector<Caller> {
                     self.fail_callers(&cause);
                 }
             }
-            Purpose::Transition => {
+            Purpose::Transition | Purpose::Invalidation(_) => {
                 tracing::warn!(%cause, "cannot write the record store's settings");
                 self.next_transition = Schedule::At(now + CHECK_INTERVAL);
             }
@@ -559,13 +680,16 @@ impl<Caller> RollbackDetector<Caller> {
 
     fn update_confirmed(&mut self) {
         let Some(settings) = self.get_own_settings() else { return };
+        self.links.follow_list(&settings);
         self.history.update_confirmed(&settings.witnesses, &self.links);
         let votes = self
             .links
             .iterate_replies()
             .filter(|reply| settings.witnesses.contains(&reply.witness_id));
-        self.latest_id_time_ms =
-            votes.map(|reply| reply.latest_id_time_ms).fold(self.latest_id_time_ms, u64::max);
+        for reply in votes {
+            self.latest_id_time_ms = self.latest_id_time_ms.max(reply.latest_id_time_ms);
+            self.latest_answer = self.latest_answer.max(reply.latest_answer);
+        }
     }
 
     fn examine_operation(&mut self, now: Instant, mut waiting: WaitingOperation<Caller>) {
@@ -577,9 +701,16 @@ impl<Caller> RollbackDetector<Caller> {
             Step::Repeat => self.queue_operation(waiting.operation),
             Step::Release => match waiting.operation.purpose {
                 Purpose::Caller(caller) => {
-                    self.finished.push_back((caller, Ok(waiting.result.into_values())))
+                    let values = waiting.result.into_values();
+                    let mut intent_ids = waiting.operation.intent_ids;
+                    // Otherwise an earlier run may have inserted its values into a fork.
+                    if !waiting.operation.operation.has_taken_effect(&values) {
+                        intent_ids.drain(..intent_ids.len().saturating_sub(1));
+                    }
+                    self.intent_log.confirm_insertion(intent_ids.into_iter().flatten());
+                    self.finished.push_back((caller, Ok(values)))
                 }
-                Purpose::Check | Purpose::Transition => {
+                Purpose::Check | Purpose::Transition | Purpose::Invalidation(_) => {
                     self.next_check = Schedule::At(now + CHECK_INTERVAL)
                 }
             },

@@ -16,6 +16,8 @@ mod config;
 mod detector;
 pub(crate) mod expiry;
 mod history;
+mod intent_log;
+mod intents;
 mod operation;
 mod recovery;
 mod status;

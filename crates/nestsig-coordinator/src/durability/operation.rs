@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nestsig_chain::{Checkpoint, Closure, Settings, WitnessList};
+use nestsig_chain::{Checkpoint, Closure, Position, Settings, WitnessList};
 use nestsig_store::{Change, Entry, Horizon, Snapshot, StoreError, UNREADABLE_VALUE, Values};
 
 use super::closure::{is_closed, parse_id_time_ms};
@@ -11,6 +11,7 @@ use super::history::History;
 use super::witness_links::{ReplyIndex, RequestIndex, WitnessLinks};
 
 /// In a [`StoreResult`], the value of a key that has no record and can never get one. No record is empty.
+/// A recovery stores it in place of a record that it discards.
 pub const EXPIRED_VALUE: &[u8] = &[];
 
 /// A batch for the record store.
@@ -19,6 +20,8 @@ pub enum StoreOperation {
     /// Reads values that no witness has checked. They may be outdated, so they are never an answer. A
     /// result with [`EXPIRED_VALUE`] has been checked nevertheless.
     Peek(Vec<Bytes>),
+    /// Returns a page of the keys from this one on, which no witness has checked.
+    Scan(Bytes),
     /// Reads linearizably.
     Read(Vec<Bytes>),
     /// Writes, and returns the value that each key then holds.
@@ -29,12 +32,18 @@ pub enum StoreOperation {
 pub type StoreResult = Result<Values, StoreError>;
 
 impl StoreOperation {
+    /// Returns whether `values`, its result, has the value of each entry that it writes.
+    pub(super) fn has_taken_effect(&self, values: &Values) -> bool {
+        let Self::Write(Change::Insert(entries)) = self else { return false };
+        entries.iter().zip(values).all(|(entry, value)| value.as_ref() == Some(&entry.value))
+    }
+
     /// Returns the key of each value in its result.
     pub(super) fn iterate_keys(&self) -> impl Iterator<Item = &Bytes> {
         let (keys, entries): (&[Bytes], &[Entry]) = match self {
             Self::Peek(keys) | Self::Read(keys) => (keys, &[]),
             Self::Write(Change::Insert(entries) | Change::Erase(entries)) => (&[], entries),
-            Self::Write(Change::Expire { .. } | Change::Configure(_)) => (&[], &[]),
+            Self::Scan(_) | Self::Write(Change::Expire { .. } | Change::Configure(_)) => (&[], &[]),
         };
         keys.iter().chain(entries.iter().map(|entry| &entry.key))
     }
@@ -80,6 +89,8 @@ pub(super) struct PendingResult {
     first_later_reply: ReplyIndex,
     /// The latest time in an ID that has a record or is expired.
     latest_id_time_ms: u64,
+    /// That of `checkpoint` if a client may learn of it, and otherwise the default value.
+    answer_position: Position,
     /// Whether the result only says that keys have no record yet.
     is_absence: bool,
 }
@@ -92,6 +103,7 @@ impl PendingResult {
         settings: Option<Arc<Settings>>,
         closed_indexes: &[usize],
         first_later_reply: ReplyIndex,
+        is_answer: bool,
     ) -> Result<Self, String> {
         let (checkpoint, mut values) = (snapshot.get_checkpoint(), snapshot.values);
         let expected_count = operation.iterate_keys().count() - closed_indexes.len();
@@ -114,7 +126,18 @@ impl PendingResult {
             }
         }
         let is_absence = !is_write && !values.is_empty() && values.iter().all(Option::is_none);
-        Ok(Self { values, checkpoint, settings, first_later_reply, latest_id_time_ms, is_absence })
+        let has_value = values.iter().any(Option::is_some);
+        let answer_position =
+            if is_answer && has_value { checkpoint.get_position() } else { Position::default() };
+        Ok(Self {
+            values,
+            checkpoint,
+            settings,
+            first_later_reply,
+            latest_id_time_ms,
+            answer_position,
+            is_absence,
+        })
     }
 
     pub(super) fn get_checkpoint(&self) -> &Checkpoint {
@@ -127,6 +150,10 @@ impl PendingResult {
 
     pub(super) fn get_latest_id_time_ms(&self) -> u64 {
         self.latest_id_time_ms
+    }
+
+    pub(super) fn get_answer_position(&self) -> Position {
+        self.answer_position
     }
 
     pub(super) fn into_values(self) -> Values {
@@ -186,6 +213,7 @@ impl PendingResult {
         let has_id_time = |id: &_| {
             links.has_reply(id, |reply| {
                 reply.latest_id_time_ms >= self.latest_id_time_ms
+                    && reply.latest_answer >= self.answer_position
                     && reply.checkpoint.branch <= self.checkpoint.branch
             })
         };

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use nestsig_chain::{
-    Closure, Heads, ListVersion, Phase, Reply, Settings, WitnessList, compute_quorum_size,
+    Checkpoint, Closure, Heads, ListVersion, Origin, Phase, Reply, Settings, WitnessList,
+    compute_quorum_size,
 };
 use nestsig_store::Configuration;
 
@@ -48,23 +49,29 @@ pub(super) fn begin_recovery(
     let knows_store = |id: &_| links.has_reply(id, |reply| !reply.checkpoint.heads.is_empty());
     let has_evidence = !options.replaces_witnesses && witnesses.has_quorum(knows_store);
     let heads = history.get_checkpoint().heads.clone();
-    let origin = (is_own_store && has_evidence).then(|| stored.find_origin(heads.clone()));
-    let origin = origin.unwrap_or_default();
+    let mut origin = stored.find_origin(heads.clone());
+    if !(is_own_store && has_evidence) {
+        origin.checkpoint = Checkpoint::default();
+    }
     // The witnesses know no ID from before the chain's first link. A copy without an origin may lack
     // those, so any ID up to the present may be lost.
     let min_cutoff_ms = (stored.closure.as_ref().map_or(0, |closure| closure.cutoff_ms))
-        .max(if origin.heads.is_empty() { unix_time_ms } else { 0 });
+        .max(if origin.checkpoint.heads.is_empty() { unix_time_ms } else { 0 });
     let earlier_closure = stored.closure.map(|closure| amend_closure(closure, &options));
     let closure = Closure {
         id: std::array::from_fn(|index| salt[index]),
         cutoff_ms: options.cutoff_ms.unwrap_or(min_cutoff_ms),
-        open_prefix: options.id_prefix,
+        open_prefixes: Vec::from_iter(options.id_prefix),
     };
+    let mut addresses = stored.addresses;
+    addresses.extend(links.list_addresses(&witnesses));
+    addresses.retain(|id, _| witnesses.contains(id));
     let settings = Settings {
         branch,
         salt,
         owner,
         witnesses,
+        addresses,
         base: Heads::default(),
         closure: earlier_closure,
         phase: Phase::Recovering { origin, closure, is_cutoff_fixed: options.cutoff_ms.is_some() },
@@ -78,13 +85,12 @@ pub(super) fn begin_recovery(
     })
 }
 
-/// Applies the options that an earlier recovery lacked. It never closes more IDs, since nothing may be lost.
-fn amend_closure(closure: Closure, options: &RecoveryOptions) -> Closure {
-    Closure {
-        id: closure.id,
-        cutoff_ms: closure.cutoff_ms.min(options.cutoff_ms.unwrap_or(u64::MAX)),
-        open_prefix: closure.open_prefix.or_else(|| options.id_prefix.clone()),
-    }
+/// Applies `options` to the `closure` of an earlier recovery. Its prefixes stay open, since nothing may be lost.
+fn amend_closure(mut closure: Closure, options: &RecoveryOptions) -> Closure {
+    let new_prefix =
+        options.id_prefix.clone().filter(|prefix| !closure.open_prefixes.contains(prefix));
+    closure.open_prefixes.extend(new_prefix);
+    Closure { cutoff_ms: options.cutoff_ms.unwrap_or(closure.cutoff_ms), ..closure }
 }
 
 fn check_listed_witnesses(list: &WitnessList, links: &WitnessLinks) -> Result<(), String> {
@@ -141,16 +147,25 @@ fn list_configured_witnesses(links: &WitnessLinks) -> Result<WitnessList, String
     Ok(WitnessList { current, ..WitnessList::default() })
 }
 
-/// Returns the settings with which a recovering store serves again, once a quorum is on its branch. No
-/// earlier branch can then answer, so these replies cover everything that it has answered.
+/// How a recovery ends.
+pub(super) struct RecoveryEnd {
+    /// The settings with which the store serves again.
+    pub(super) settings: Settings,
+    /// The new closure, if the copy may be a fork. Its unconfirmed records must be invalidated first.
+    pub(super) fork_closure: Option<Closure>,
+}
+
+/// Returns the end of a recovery, once a quorum is on its branch. No earlier branch can then answer, so these
+/// replies cover everything that it has answered.
 pub(super) fn finish_recovery(
     settings: &Settings,
     history: &History,
     links: &WitnessLinks,
-) -> Option<Settings> {
+) -> Option<RecoveryEnd> {
     let Phase::Recovering { origin, closure, is_cutoff_fixed } = &settings.phase else {
         return None;
     };
+    let Origin { checkpoint: origin, fingerprint, is_confirmed } = origin;
     let has_quorum = |predicate: &dyn Fn(&Reply) -> bool| {
         let is_vote =
             |reply: &Reply| reply.checkpoint.branch == settings.branch && predicate(reply);
@@ -162,7 +177,18 @@ pub(super) fn finish_recovery(
                 && origin.heads.dominates(&replaced.heads)
                 && history.has_links(&replaced.heads)
     };
-    let is_lossless = !origin.heads.is_empty() && has_quorum(&is_in_origin);
+    let is_confirmed = *is_confirmed
+        || links
+            .iterate_replies()
+            .any(|reply| reply.origin == *fingerprint && reply.is_origin_confirmed);
+    // The later commits, such as those of retention, have changed no answer.
+    let has_no_later_answer = |reply: &Reply| {
+        is_confirmed
+            && reply.replaced.branch == origin.branch
+            && reply.latest_answer <= origin.get_position()
+    };
+    let is_lossless =
+        !origin.heads.is_empty() && (has_quorum(&is_in_origin) || has_quorum(&has_no_later_answer));
     let voter_replies =
         links.iterate_replies().filter(|reply| settings.witnesses.contains(&reply.witness_id));
     let id_times = voter_replies.map(|reply| reply.latest_id_time_ms).filter(|_| !is_cutoff_fixed);
@@ -176,11 +202,14 @@ pub(super) fn finish_recovery(
         .iter()
         .all(|list| list.has_quorum(|id| links.has_reply(id, is_fenced)));
     let version = ListVersion { branch: settings.branch, index: 0 };
-    (are_lists_fenced && has_quorum(&|_| true)).then(|| Settings {
-        witnesses: WitnessList { version, ..settings.witnesses.clone() },
-        base: history.get_confirmed().heads.clone(),
-        closure: if is_lossless { settings.closure.clone() } else { Some(closure) },
-        phase: Phase::Active,
-        ..settings.clone()
+    (are_lists_fenced && has_quorum(&|reply| reply.origin == *fingerprint)).then(|| RecoveryEnd {
+        fork_closure: (!is_lossless && !is_confirmed).then(|| closure.clone()),
+        settings: Settings {
+            witnesses: WitnessList { version, ..settings.witnesses.clone() },
+            base: history.get_confirmed().heads.clone(),
+            closure: if is_lossless { settings.closure.clone() } else { Some(closure) },
+            phase: Phase::Active,
+            ..settings.clone()
+        },
     })
 }

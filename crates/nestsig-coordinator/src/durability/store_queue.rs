@@ -15,8 +15,8 @@ use nestsig_store::{Change, Entry, UNREADABLE_VALUE};
 use super::{EXPIRED_VALUE, StoreOperation, StoreResult};
 use crate::reservation::cancellation_log::{Cancellation, LogWriter};
 
-/// The most keys in one operation.
-const MAX_BATCH_SIZE: usize = 1024;
+/// The most requests in one operation. With a write intent and a log entry, they fit in one Raft operation.
+const MAX_BATCH_SIZE: usize = 1022;
 /// This many [`StoreRequest::Shrink`] are worth a write of their own.
 const MAX_SHRINKING_COUNT: usize = 64;
 

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use nestsig_chain::{Heads, ListVersion, Phase, Settings, WitnessId, WitnessList};
+use nestsig_chain::{Heads, ListVersion, Settings, WitnessId, WitnessList};
 use nestsig_store::Configuration;
 
 use super::history::History;
-use super::recovery::finish_recovery;
 use super::witness_links::WitnessLinks;
 
 /// The base advances after this many commits, so a store keeps up to twice as many confirmed links.
@@ -34,7 +33,8 @@ impl Transitions {
         let is_unknown = links.iterate_replies().all(|reply| reply.checkpoint.heads.is_empty());
         (is_unknown && configured_count > 0 && current.len() == configured_count).then(|| {
             let witnesses = WitnessList { current, ..WitnessList::default() };
-            let settings = Settings { owner, salt, witnesses, ..Settings::default() };
+            let addresses = links.list_addresses(&witnesses);
+            let settings = Settings { owner, salt, witnesses, addresses, ..Settings::default() };
             Configuration {
                 expected_settings: None,
                 required: Heads::default(),
@@ -60,13 +60,14 @@ impl Transitions {
         let version = ListVersion { index: version.index + 1, ..*version };
         self.is_list_pending &= *current != self.configured_ids;
         let (confirmed, mut first_kept) = (&history.get_confirmed().heads, Heads::default());
-        let replace_list = |current: &BTreeSet<_>, next| Settings {
-            witnesses: WitnessList { current: current.clone(), next, version },
-            ..settings.clone()
+        let replace_list = |current: &BTreeSet<_>, next| {
+            let witnesses = WitnessList { current: current.clone(), next, version };
+            let mut addresses = links.list_addresses(&witnesses);
+            addresses.extend(settings.addresses.clone());
+            addresses.retain(|id, _| witnesses.contains(id));
+            Settings { witnesses, addresses, ..settings.clone() }
         };
-        let next_settings = if matches!(settings.phase, Phase::Recovering { .. }) {
-            finish_recovery(settings, history, links)?
-        } else if let Some(next) = next {
+        let next_settings = if let Some(next) = next {
             replace_list(next, None)
         } else if self.is_list_pending
             && do_all_answer
@@ -80,11 +81,16 @@ impl Transitions {
         } else {
             return None;
         };
-        Some(Configuration {
-            expected_settings: history.get_settings_value().cloned(),
-            required: confirmed.clone(),
-            settings: next_settings.to_value(),
-            first_kept,
-        })
+        Some(Configuration { first_kept, ..create_configuration(&next_settings, history) })
+    }
+}
+
+/// Returns the change from the confirmed settings of `history` to `settings`.
+pub(super) fn create_configuration(settings: &Settings, history: &History) -> Configuration {
+    Configuration {
+        expected_settings: history.get_settings_value().cloned(),
+        required: history.get_confirmed().heads.clone(),
+        settings: settings.to_value(),
+        first_kept: Heads::default(),
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nestsig_chain::{Advance, Challenge, Checkpoint, Reply, WitnessId, WitnessList};
+use nestsig_chain::{Advance, Challenge, Checkpoint, Reply, Settings, WitnessId, WitnessList};
 use nestsig_wire::machine::{Action, Event, Metric, PeerId, StateMachine};
 use nestsig_wire::{decode_frame, encode_frame};
 use sha2::{Digest, Sha256};
@@ -60,6 +60,20 @@ struct Witness {
 }
 
 impl Witness {
+    fn new(address: StoreWitnessAddress) -> Self {
+        Self {
+            address,
+            is_configured: true,
+            is_open: false,
+            last_reply: None,
+            held_proposal: None,
+            id: None,
+            replies: VecDeque::new(),
+            unanswered: VecDeque::new(),
+            last_sent_index: None,
+        }
+    }
+
     fn close_link(&mut self) {
         (self.is_open, self.last_reply, self.held_proposal) = (false, None, None);
         (self.unanswered, self.last_sent_index) = (VecDeque::new(), None);
@@ -97,6 +111,8 @@ struct CurrentRequest {
 
 pub(super) struct WitnessLinks {
     witnesses: BTreeMap<PeerId, Witness>,
+    /// The voters that were dialled at the address in the store's settings.
+    followed_ids: BTreeSet<WitnessId>,
     next_peer_id: u32,
     unconnected_peers: Vec<PeerId>,
     rejected_peers: Vec<(PeerId, String)>,
@@ -112,6 +128,7 @@ impl WitnessLinks {
     pub(super) fn new(seed: [u8; 32]) -> Self {
         Self {
             witnesses: BTreeMap::new(),
+            followed_ids: BTreeSet::new(),
             next_peer_id: FIRST_PEER_ID,
             unconnected_peers: Vec::new(),
             rejected_peers: Vec::new(),
@@ -129,22 +146,50 @@ impl WitnessLinks {
         }
         for address in addresses {
             if self.witnesses.values().all(|witness| witness.address != *address) {
-                let witness = Witness {
-                    address: address.clone(),
-                    is_configured: true,
-                    is_open: false,
-                    last_reply: None,
-                    held_proposal: None,
-                    id: None,
-                    replies: VecDeque::new(),
-                    unanswered: VecDeque::new(),
-                    last_sent_index: None,
-                };
-                self.witnesses.insert(PeerId(self.next_peer_id), witness);
-                self.unconnected_peers.push(PeerId(self.next_peer_id));
-                self.next_peer_id += 1;
+                self.add_witness(Witness::new(address.clone()));
             }
         }
+    }
+
+    /// Dials the voters that another coordinator has added to `settings`. A connected witness must list them
+    /// too, so that an older copy cannot lead to witnesses that were replaced.
+    pub(super) fn follow_list(&mut self, settings: &Settings) {
+        if settings.witnesses.version.index == 0 {
+            return;
+        }
+        self.followed_ids.retain(|id| settings.witnesses.contains(id));
+        for (&id, address) in &settings.addresses {
+            let has_link =
+                |witness: &Witness| witness.id == Some(id) || witness.address == *address;
+            if !self.witnesses.values().any(has_link)
+                && self.iterate_replies().any(|reply| reply.witnesses.contains(&id))
+                && self.followed_ids.insert(id)
+            {
+                self.add_witness(Witness {
+                    is_configured: false,
+                    id: Some(id),
+                    ..Witness::new(address.clone())
+                });
+            }
+        }
+    }
+
+    fn add_witness(&mut self, witness: Witness) {
+        self.witnesses.insert(PeerId(self.next_peer_id), witness);
+        self.unconnected_peers.push(PeerId(self.next_peer_id));
+        self.next_peer_id += 1;
+    }
+
+    /// Returns the address of each of `voters` that has answered.
+    pub(super) fn list_addresses(
+        &self,
+        voters: &WitnessList,
+    ) -> BTreeMap<WitnessId, StoreWitnessAddress> {
+        let addresses = self
+            .witnesses
+            .values()
+            .filter_map(|witness| Some((witness.id?, witness.address.clone())));
+        addresses.filter(|(id, _)| voters.contains(id)).collect()
     }
 
     /// Returns whether `event` concerns a store witness.
@@ -303,8 +348,10 @@ impl WitnessLinks {
             self.call_hasher.update(index.0.to_be_bytes());
             let hash = self.call_hasher.clone().finalize();
             let (store_name, challenge) = (store_name.clone(), std::array::from_fn(|i| hash[i]));
-            let query = Advance { store_name: store_name.clone(), challenge, ..Advance::default() };
             let (request, proposal) = create_request();
+            let origin = request.origin;
+            let query =
+                Advance { store_name: store_name.clone(), challenge, origin, ..Advance::default() };
             self.current = Some(CurrentRequest {
                 request: IssuedRequest { index, challenge, proposal },
                 voter_frame: encode_frame([Advance { store_name, challenge, ..request }]),

@@ -104,6 +104,16 @@ impl Cluster {
         self.run_for(Duration::from_millis(10));
     }
 
+    /// Pauses the coordinator while another one performs `operate`.
+    pub(crate) fn run_peer(&mut self, operate: impl FnOnce(&mut Self)) {
+        let peer = Coordinator::new(self.config.clone(), [u8::MAX; 32]).unwrap();
+        let coordinator = std::mem::replace(&mut self.coordinator, peer);
+        let paused = (coordinator, self.config.clone(), std::mem::take(&mut self.links));
+        self.run_for(Duration::from_millis(10));
+        operate(self);
+        (self.coordinator, self.config, self.links) = paused;
+    }
+
     pub(crate) fn configure_witnesses(&mut self, indexes: &[u8]) {
         self.config.store.witnesses = create_addresses(indexes);
         self.coordinator.reconfigure(self.config.clone()).unwrap();

@@ -3,6 +3,7 @@
 #![expect(clippy::unwrap_used, reason = "test support")]
 
 mod cluster;
+mod forks;
 mod recovery;
 mod rollback;
 mod stale_reads;

@@ -13,20 +13,20 @@ use nestsig_store::{Change, Horizon};
 
 use crate::cluster::{Cluster, create_key};
 
-fn recover_store(cluster: &mut Cluster, options: RecoveryOptions) {
+pub(crate) fn recover_store(cluster: &mut Cluster, options: RecoveryOptions) {
     cluster.restart_coordinator();
     cluster.coordinator.begin_store_recovery(options).unwrap();
     cluster.run_for(Duration::from_millis(20));
     assert_eq!(cluster.get_state(), StoreState::Trusted);
 }
 
-fn declare_repeated_erasures(cluster: &mut Cluster) {
+pub(crate) fn declare_repeated_erasures(cluster: &mut Cluster) {
     let settings = cluster.coordinator.get_store_status().settings.unwrap();
     cluster.config.store.repeated_erasures = settings.closure.as_ref().map(|closure| closure.id);
     cluster.restart_coordinator();
 }
 
-fn encode_signed_record(signature: [u8; 64]) -> Bytes {
+pub(crate) fn encode_signed_record(signature: [u8; 64]) -> Bytes {
     encode_record(&SessionRecord {
         request_digest: [1; 32],
         tree: "tree".into(),
@@ -76,8 +76,35 @@ fn recovery_of_a_complete_backup_closes_nothing() {
     assert_eq!(cluster.read_value(&create_key(5)), Ok(Some("kept".into())));
 }
 
+fn advance_retention_clock(cluster: &mut Cluster, time_ms: u64) {
+    let horizon = Horizon { time_ms, clock_ms: time_ms };
+    cluster
+        .run_operation(StoreOperation::Write(Change::Expire { horizon, keys: Vec::new() }))
+        .unwrap();
+}
+
 #[test]
-fn repeated_recovery_adds_a_prefix_and_lowers_the_cutoff_but_closes_no_more() {
+fn later_commits_of_retention_are_a_loss_only_if_a_client_has_seen_them() {
+    for has_lookup in [false, true] {
+        let cluster = &mut Cluster::start(1);
+        cluster.insert_value(&create_key(9), "kept").unwrap();
+        advance_retention_clock(cluster, 2);
+        let backup = cluster.store.restore_backup(3);
+        advance_retention_clock(cluster, 5);
+        let lookup =
+            Call::GetSession { session_id: str::from_utf8(&create_key(4)[1..]).unwrap().into() };
+        if has_lookup {
+            assert_eq!(cluster.run_call(lookup.clone()), Err(ErrorCode::Expired));
+        }
+        cluster.store = backup;
+        recover_store(cluster, RecoveryOptions::default());
+        let expected = if has_lookup { ErrorCode::Expired } else { ErrorCode::NotFound };
+        assert_eq!(cluster.run_call(lookup), Err(expected));
+    }
+}
+
+#[test]
+fn repeated_recovery_adds_each_prefix_and_sets_each_cutoff() {
     let cluster = &mut Cluster::start(1);
     let backup = cluster.store.restore_backup(3);
     cluster.insert_value(&create_key(900), "from a wrong clock").unwrap();
@@ -87,10 +114,10 @@ fn repeated_recovery_adds_a_prefix_and_lowers_the_cutoff_but_closes_no_more() {
         let (id_prefix, cutoff_ms) = (Some(id_prefix.into()), Some(cutoff_ms));
         recover_store(cluster, RecoveryOptions { id_prefix, cutoff_ms, replaces_witnesses: false });
     }
-    for key in [create_key(11), "snew-payment".into()] {
+    for key in [create_key(21), "snew-payment".into(), "sother-payment".into()] {
         assert_eq!(cluster.insert_value(&key, "first"), Ok("first".into()));
     }
-    for key in [create_key(10), "sother-payment".into()] {
+    for key in [create_key(20), "spayment".into()] {
         assert_eq!(cluster.read_value(&key), Ok(Some(EXPIRED_VALUE.into())));
     }
 }
@@ -210,21 +237,6 @@ fn recovery_does_not_finish_if_the_list_changes_after_its_start() {
     assert!(cluster.coordinator.begin_store_recovery(RecoveryOptions::default()).is_err());
 }
 
-/// See `journal/store-witness-simulation.md`.
-#[test]
-#[should_panic(expected = "a second value")]
-fn recovered_fork_never_returns_its_unconfirmed_signature() {
-    let (cluster, key) = (&mut Cluster::start(1), create_key(1));
-    let copy = cluster.store.clone();
-    cluster.insert_value(&key, encode_signed_record([1; 64])).unwrap();
-    cluster.store = copy;
-    cluster.insert_value(&key, encode_signed_record([2; 64])).unwrap_err();
-    recover_store(cluster, RecoveryOptions::default());
-    declare_repeated_erasures(cluster);
-    let lookup = Call::GetSession { session_id: str::from_utf8(&key[1..]).unwrap().into() };
-    assert!(cluster.run_call(lookup).is_err(), "a second value");
-}
-
 #[test]
 fn recovery_does_not_commit_on_a_copy_that_lacks_what_it_has_read() {
     let cluster = &mut Cluster::start(1);
@@ -234,4 +246,24 @@ fn recovery_does_not_commit_on_a_copy_that_lacks_what_it_has_read() {
     cluster.store = standby;
     cluster.run_for(Duration::from_secs(2));
     assert!(cluster.is_refused());
+}
+
+/// Nothing connects the two halves. See `journal/store-witnesses.md`.
+#[test]
+#[should_panic(expected = "a second value")]
+fn unreachable_replaced_witnesses_refuse_the_original() {
+    let (cluster, key) = (&mut Cluster::start(1), create_key(5));
+    let original = cluster.store.clone();
+    cluster.silent_indexes = [1, 2, 3, 4].into();
+    cluster.configure_witnesses(&[5, 6, 7, 8]);
+    recover_store(
+        cluster,
+        RecoveryOptions { replaces_witnesses: true, ..RecoveryOptions::default() },
+    );
+    cluster.insert_value(&key, "first").unwrap();
+    cluster.store = original;
+    cluster.configure_witnesses(&[1, 2, 3, 4]);
+    cluster.silent_indexes = [5, 6, 7, 8].into();
+    cluster.restart_coordinator();
+    assert!(cluster.insert_value(&key, "second").is_err(), "a second value");
 }

@@ -40,3 +40,14 @@ fn witness_without_its_state_votes_only_after_a_quorum_has_admitted_it() {
     assert!(cluster.read_value(key).is_err());
     assert_eq!(list_voters(cluster), [2, 3, 4, 9]);
 }
+
+#[test]
+fn coordinator_with_the_previous_configuration_follows_a_change_of_two_witnesses() {
+    let (cluster, key) = (&mut Cluster::start(1), &create_key(1));
+    cluster.run_peer(|cluster| {
+        cluster.configure_witnesses(&[3, 4, 5, 6]);
+        cluster.run_for(Duration::from_millis(20));
+    });
+    assert_eq!(cluster.insert_value(key, "first"), Ok("first".into()));
+    assert_eq!(list_voters(cluster), [3, 4, 5, 6]);
+}

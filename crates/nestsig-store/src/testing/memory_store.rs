@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, HashSet};
 
 use bytes::Bytes;
-use nestsig_chain::{Chain, Heads, SETTINGS_KEY, Settings};
+use nestsig_chain::{BackupEvidence, Chain, Heads, SETTINGS_KEY, Settings};
 
 use crate::{
-    Change, CommitDigest, HORIZON_KEY, Horizon, Request, Response, Snapshot, StoreError, Write,
+    Change, CommitDigest, HORIZON_KEY, Horizon, Request, Response, SCAN_PAGE_KEYS, Snapshot,
+    StoreError, Write,
 };
 
 /// A store whose clones are copies. Each commit uses the next of its streams.
@@ -31,10 +32,11 @@ impl MemoryStore {
     /// Returns the store that a restore of this one's backup creates.
     pub fn restore_backup(&self, stream_count: usize) -> Self {
         let settings = self.records.get(SETTINGS_KEY).cloned();
+        let evidence = BackupEvidence { is_complete: true, is_confirmed: false };
         let mut records = self.records.clone();
         records.insert(
             SETTINGS_KEY.into(),
-            Settings::create_restored_value(settings, self.chain.get_heads()),
+            Settings::create_restored_value(settings, self.chain.get_heads(), evidence),
         );
         Self { records, ..Self::new(stream_count) }
     }
@@ -44,6 +46,10 @@ impl MemoryStore {
         Ok(match request {
             Request::Get(keys) => {
                 Response::Values(self.read_snapshot(keys, &self.chain.get_heads()).values)
+            }
+            Request::Scan(start_key) => {
+                let records = self.records.range(start_key.clone()..).take(SCAN_PAGE_KEYS);
+                Response::Values(records.map(|(key, _)| Some(key.clone())).collect())
             }
             Request::Read(read) => Response::Snapshot(self.read_snapshot(&read.keys, &read.since)),
             Request::Write(Write { change, branch, since }) => {

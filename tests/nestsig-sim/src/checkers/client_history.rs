@@ -98,13 +98,6 @@ impl Simulation {
                 _ => false,
             })
         };
-        let has_unconfirmed_reservation = || {
-            self.calls.iter().any(|other| {
-                matches!(&other.call, Call::ReserveNonce { nonce_id, .. } if nonce_id == id)
-                    && other.submitted_at < entry.submitted_at
-                    && !matches!(other.result, Some(Ok(_)))
-            })
-        };
         let facts = history.facts.entry(id.into()).or_default();
         for fact in list_facts(&entry.call, result) {
             assert!(
@@ -113,14 +106,8 @@ impl Simulation {
             );
             for (earlier, answered_at) in facts.iter() {
                 let is_contradiction = match (earlier, &fact) {
-                    // An open bug: a recovered fork returns a reservation that it had never confirmed.
-                    (Reserved(_), Reserved(_)) if is_recovered && has_unconfirmed_reservation() => {
-                        false
-                    }
                     (Signed(_), Signed(_)) | (Reserved(_), Reserved(_)) => *earlier != fact,
-                    // A recovered fork may hold a failure that it never confirmed.
-                    (Signed(_), Failed) => !is_recovered,
-                    (Failed, Signed(_)) => true,
+                    (Signed(_), Failed) | (Failed, Signed(_)) => true,
                     (Ended(_), Ended(_)) => *earlier != fact && !is_recovered,
                     _ if *answered_at >= entry.submitted_at => false,
                     (Signed(_) | Failed | Erased, Absent) | (Erased | Expired, Signed(_)) => true,

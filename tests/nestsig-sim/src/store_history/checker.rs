@@ -31,8 +31,6 @@ pub(super) struct Checker {
     /// The latest one that retention has requested.
     horizon: Horizon,
     has_recovery: bool,
-    /// When the operator last declared that the erasures were repeated.
-    declared_at: Duration,
 }
 
 impl Checker {
@@ -47,10 +45,6 @@ impl Checker {
 
     pub(super) fn record_recovery(&mut self) {
         self.has_recovery = true;
-    }
-
-    pub(super) fn record_declaration(&mut self, now: Duration) {
-        self.declared_at = now;
     }
 
     pub(super) fn count_calls(&self) -> usize {
@@ -86,16 +80,6 @@ impl Checker {
         let answers = self.first_answers.entry(id.clone()).or_default();
         for (&earlier, answered_at) in answers.iter() {
             let violation = match (earlier, outcome) {
-                // An open bug: a recovered fork returns a signature that it had never confirmed.
-                (Signed(first) | Stored(first), Signed(second))
-                    if first != second
-                        && [first, second]
-                            .iter()
-                            .all(|index| self.calls[*index].started_at < self.declared_at)
-                        && [first, second].iter().any(|index| !self.calls[*index].is_answered) =>
-                {
-                    continue;
-                }
                 (Signed(first) | Stored(first), Signed(second) | Stored(second))
                     if first != second =>
                 {

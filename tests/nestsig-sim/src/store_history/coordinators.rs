@@ -264,10 +264,10 @@ impl Run {
         self.check_store_state(&status.state);
         let closure = status.settings.as_ref().and_then(|settings| settings.closure.as_ref());
         // The command prints the prefix once its branch is confirmed.
-        if let Some(prefix) = closure.and_then(|closure| closure.open_prefix.as_deref())
+        if let Some(prefix) = closure.and_then(|closure| closure.open_prefixes.last())
             && status.state == StoreState::Trusted
         {
-            prefix.clone_into(&mut self.id_prefix);
+            self.id_prefix = prefix.to_string();
         }
         let closure_id = closure.map(|closure| closure.id);
         if closure_id.is_some() && self.is_removed(RemovedSafeguard::WithheldResults) {

@@ -138,7 +138,6 @@ impl Run {
         if indexes.iter().all(|index| self.checker.is_answered(*index)) {
             self.increment_count("declaration of repeated erasures".into());
             self.repeated_erasures = closure_id;
-            self.checker.record_declaration(self.now);
             self.reload_coordinators();
         }
     }

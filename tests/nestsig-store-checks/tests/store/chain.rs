@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nestsig_backup::{
     BackupError, BackupSource, create_backup, create_incremental_backup, restore_backup,
 };
-use nestsig_chain::{Checkpoint, Heads, Phase, Settings};
+use nestsig_chain::{Checkpoint, Heads, Origin, Phase, Settings};
 use nestsig_store::testing::{
     RecordWrites, configure_store, copy_directory, generate_entry, read_full_snapshot,
 };
@@ -99,6 +99,11 @@ async fn restored_store_has_no_link_and_names_the_state_of_its_last_backup() {
     assert_eq!(restore_backup(&[full, increment], &destination).unwrap(), 1);
     let snapshot = read_full_snapshot(&open_store(&destination), vec![]).await;
     assert!(snapshot.chain.is_empty());
+    let origin = Origin {
+        fingerprint: origin.compute_fingerprint(),
+        checkpoint: origin,
+        is_confirmed: false,
+    };
     assert_eq!(get_phase(&snapshot), Phase::Restored { origin });
 }
 
@@ -110,7 +115,7 @@ async fn store_from_a_backup_without_settings_has_an_unknown_origin() {
     fs::write(&backup_file, [&content[..], &Sha256::digest(content)].concat()).unwrap();
     restore_backup(&[backup_file], &destination).unwrap();
     let snapshot = read_full_snapshot(&open_store(&destination), vec!["k".into()]).await;
-    assert_eq!(get_phase(&snapshot), Phase::Restored { origin: Checkpoint::default() });
+    assert_eq!(get_phase(&snapshot), Phase::Restored { origin: Origin::default() });
     assert_eq!(snapshot.values, [Some(Bytes::from("v"))]);
 }
 

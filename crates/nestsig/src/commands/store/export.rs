@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use nestsig_backup::{BackupSource, visit_records};
+use nestsig_coordinator::EXPIRED_VALUE;
 use nestsig_coordinator::reservation::cancellation_log::LogRecord;
 use nestsig_records::call::Culprit;
 use nestsig_records::decision::DecisionRecord;
@@ -65,7 +66,9 @@ impl LineWriter {
     }
 
     fn write_line(&mut self, Entry { key, value }: Entry) -> Result<()> {
-        if matches!(key.first(), Some(&(LogRecord::KEY_PREFIX | DecisionRecord::KEY_PREFIX))) {
+        if matches!(key.first(), Some(&(LogRecord::KEY_PREFIX | DecisionRecord::KEY_PREFIX)))
+            || value == EXPIRED_VALUE
+        {
             return Ok(());
         }
         if value == UNREADABLE_VALUE {

@@ -145,9 +145,10 @@ fn describe_recovery(Recovery { is_lossless, closure }: &Recovery) -> String {
         "Accepted the loss."
     };
     let Some(closure) = closure else { return verdict.into() };
-    let other_ids = match &closure.open_prefix {
-        Some(prefix) => format!("other IDs that do not start with {prefix:?}"),
-        None => "all other IDs".into(),
+    let prefixes = Vec::from_iter(closure.open_prefixes.iter().map(|prefix| format!("{prefix:?}")));
+    let other_ids = match &prefixes[..] {
+        [] => "all other IDs".into(),
+        _ => format!("other IDs that do not start with {}", prefixes.join(" or ")),
     };
     format!(
         "{verdict}\nClosed: UUIDv7 IDs up to Unix time {} ms, and {other_ids}.\nTheir signatures are \

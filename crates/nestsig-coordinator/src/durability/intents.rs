@@ -1,0 +1,66 @@
+//! The stored format of a *write intent*.
+//!
+//! A coordinator commits before it learns that its store is a fork. So each insertion of a session or a
+//! reservation starts with an intent that lists those records, and acknowledges earlier intents that a quorum has
+//! confirmed. A record that an unacknowledged intent lists may never have been confirmed.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use nestsig_records::records::put_list;
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_store::{Entry, INTENT_KEY_PREFIX, MAX_KEY_BYTES};
+use nestsig_wire::{DecodeError, Reader, put_bytes};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The end of an intent's key.
+pub(super) type IntentId = [u8; 16];
+
+/// Tells the value of an insertion from one that its key already had.
+pub(super) type ValueHash = [u8; 8];
+
+pub(super) fn hash_value(value: &[u8]) -> ValueHash {
+    let hash = hash_parts("nestsig/intent-value", &[value]);
+    std::array::from_fn(|index| hash[index])
+}
+
+pub(super) fn encode_intent_key(id: &IntentId) -> Bytes {
+    [INTENT_KEY_PREFIX, id].concat().into()
+}
+
+pub(super) fn parse_intent_key(key: &[u8]) -> Option<IntentId> {
+    key.strip_prefix(INTENT_KEY_PREFIX)?.try_into().ok()
+}
+
+pub(super) struct Intent {
+    pub(super) records: Vec<(Bytes, ValueHash)>,
+    pub(super) acknowledged_ids: Vec<IntentId>,
+}
+
+impl Intent {
+    /// Returns its ID and its record. The ID depends on the content too, since a clone repeats `nonce`.
+    pub(super) fn encode_entry(&self, nonce: &[u8]) -> (IntentId, Entry) {
+        let mut buffer = BytesMut::new();
+        buffer.put_u8(FORMAT_VERSION);
+        put_list(&mut buffer, &self.records, |(key, hash), buffer| {
+            put_bytes(buffer, key);
+            buffer.put_slice(hash);
+        });
+        put_list(&mut buffer, &self.acknowledged_ids, |id, buffer| buffer.put_slice(id));
+        let hash = hash_parts("nestsig/intent-id", &[nonce, &buffer]);
+        let id = std::array::from_fn(|index| hash[index]);
+        (id, Entry::new(encode_intent_key(&id), buffer))
+    }
+
+    pub(super) fn decode_value(value: Bytes) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(value);
+        match reader.read_u8()? {
+            FORMAT_VERSION => Ok(Self {
+                records: reader.read_list(|reader| {
+                    Ok((reader.read_bytes("key", MAX_KEY_BYTES)?, reader.read_array()?))
+                })?,
+                acknowledged_ids: reader.read_list(Reader::read_array)?,
+            }),
+            value => Err(DecodeError::UnknownTag { field: "intent format version", value }),
+        }
+    }
+}
