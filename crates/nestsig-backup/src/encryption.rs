@@ -55,6 +55,11 @@ impl<W: Write> Output<W> {
     }
 }
 
+/// Returns whether the backup at `path` is encrypted.
+pub fn is_encrypted_backup(path: &Path) -> io::Result<bool> {
+    Ok(BufReader::new(File::open(path)?).fill_buf()?.starts_with(MAGIC))
+}
+
 /// Returns the plaintext of the backup at `path`. Without `identity_file`, it uses the one that the backup names.
 pub(crate) fn open_plaintext(
     path: &Path,

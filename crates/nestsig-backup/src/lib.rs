@@ -21,6 +21,7 @@ use nestsig_store_rocksdb::OpenError;
 use nestsig_store_rocksdb::change_log::CHANGE_LOG_PERIOD;
 
 pub use self::create::{BackupOutput, create_backup, create_incremental_backup, visit_records};
+pub use self::encryption::is_encrypted_backup;
 pub use self::input::BackupInput;
 pub use self::restore::{
     PartialRestore, import_backup, restore_backup, restore_partial_backup, verify_backups,

@@ -50,8 +50,8 @@ use self::durability::RollbackDetector;
 pub use self::durability::expiry::{has_nonce_id_ended, select_expired_keys};
 use self::durability::store_queue::{Requesters, StoreQueue, StoreReply, StoreRequest};
 pub use self::durability::{
-    EXPIRED_VALUE, RecoveryOptions, StoreEffect, StoreOperation, StoreResult, StoreState,
-    StoreStatus, StoreWitnessAddress, StoreWitnessConfig,
+    EXPIRED_VALUE, FirstStart, RecoveryOptions, StoreEffect, StoreOperation, StoreResult,
+    StoreState, StoreStatus, StoreWitnessAddress, StoreWitnessConfig,
 };
 pub use self::peers::PEER_STATUS_INTERVAL;
 use self::peers::PeerStatuses;
@@ -266,6 +266,11 @@ impl Coordinator {
     /// Returns whether the store's witnesses accept it, and answer promptly.
     pub fn is_store_witnessed(&self) -> bool {
         self.detector.is_ready()
+    }
+
+    /// Sets whether a store that has no witnesses yet may get them.
+    pub fn set_first_start(&mut self, first_start: FirstStart) {
+        self.detector.set_first_start(first_start);
     }
 
     /// Accepts that the store may lack confirmed records, and returns its new branch. Only for an operator's command.

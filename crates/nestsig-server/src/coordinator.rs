@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use nestsig_api::{Api, ApiEvent, AuditSink};
 use nestsig_config::{CoordinatorConfig, HedgingPolicy, StoreConfig, ValidSettings, files};
 use nestsig_coordinator::{
-    Coordinator, DEFAULT_MAX_BATCH_DELAY, StoreWitnessAddress, StoreWitnessConfig, TreeConfig,
+    Coordinator, DEFAULT_MAX_BATCH_DELAY, FirstStart, StoreWitnessAddress, StoreWitnessConfig,
+    TreeConfig,
 };
 use nestsig_host::audit_log::AuditLog;
 use nestsig_host::process::{configure_arithmetic, count_cores, run_process, serve_nodes};
@@ -29,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use crate::call_log::CallLog;
 use crate::cancellation_replay::CancellationReplay;
 use crate::checked_store::CheckedStore;
+use crate::earlier_bookmarks::guard_first_start;
 use crate::record_store::StoreAdapter;
 use crate::tree_history::TreeHistory;
 
@@ -94,6 +96,16 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     ));
     store_tasks.spawn(store.clone().exchange_statuses(handle.clone()));
     store_tasks.spawn(store.clone().run_maintenance());
+    let first_start = guard_first_start(
+        initial.clone(),
+        config_path.clone(),
+        store.get_unchecked_store(),
+        handle.clone(),
+    );
+    store_tasks.spawn(async {
+        first_start.await;
+        std::future::pending().await
+    });
     let checked_store = CheckedStore::new(store.clone(), handle.clone());
     store_tasks.spawn(checked_store.clone().maintain_records(initial.store.get_retention_period()));
     store_tasks.spawn(CancellationReplay::new(checked_store, handle.clone()).run_passes());
@@ -162,8 +174,18 @@ pub(crate) fn create_childless_machine(
     })
 }
 
+/// Returns a machine that only dials the children.
+pub(crate) fn create_witnessless_machine(config: &CoordinatorConfig) -> Result<Coordinator> {
+    let config = build_machine_config(config, AuditSecretKey::from_bytes(&*generate_seed()?))?;
+    start_machine(nestsig_coordinator::CoordinatorConfig {
+        store: StoreWitnessConfig::default(),
+        ..config
+    })
+}
+
 fn start_machine(config: nestsig_coordinator::CoordinatorConfig) -> Result<Coordinator> {
     let mut coordinator = Coordinator::new(config, *generate_seed()?)?;
+    coordinator.set_first_start(FirstStart::Delayed("the store is being read".into()));
     coordinator.set_wall_clock(Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
     Ok(coordinator)
 }

@@ -5,6 +5,7 @@ mod call_log;
 mod cancellation_replay;
 mod checked_store;
 mod coordinator;
+pub mod earlier_bookmarks;
 mod group;
 mod record_store;
 mod replication_metrics;

@@ -160,6 +160,11 @@ impl StoreAdapter {
         });
     }
 
+    /// Returns the store itself, whose results no witness checks.
+    pub(crate) fn get_unchecked_store(&self) -> Arc<dyn RecordStore> {
+        self.store.clone()
+    }
+
     pub(crate) async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
         self.store.scan_readable_keys(start_key).await
     }

@@ -47,7 +47,10 @@ fn replace_table(directory: &Path, file: &LiveFile) -> io::Result<()> {
     let path = directory.join(file.name.trim_start_matches('/'));
     let (content, manifest) = (fs::read(&path)?, Manifest::read_from_directory(directory)?);
     let rebuilt = TableIdentity::read_from_file(&path)
-        .filter(|identity| manifest.has_table(identity) && !are_all_blocks_intact(&content))
+        .filter(|identity| manifest.has_table(identity))
+        // The damage may include the identity. The size and the last key then show that the file is this store's.
+        .or_else(|| manifest.create_substitute_identity(&path, content.len()))
+        .filter(|_| !are_all_blocks_intact(&content))
         .and_then(|identity| {
             rebuild_table(&content, file.size, file.end_key.as_deref()?, &identity.to_properties())
         });

@@ -168,10 +168,17 @@ pub(crate) fn contains_store(directory: &Path) -> Result<bool, OpenError> {
 
 /// Checks the format version of the store in `directory` and returns its watermark.
 pub(crate) fn read_watermark(directory: &Path) -> Result<StoredWatermark, OpenError> {
+    read_untorn_watermark(directory, || std::thread::sleep(TORN_READ_RETRY_DELAY))
+}
+
+fn read_untorn_watermark(
+    directory: &Path,
+    mut wait_for_owner: impl FnMut(),
+) -> Result<StoredWatermark, OpenError> {
     // A read that overlaps the owner's overwrite can return bytes of both commit numbers.
     for _ in 0..TORN_READ_RETRY_COUNT {
         match read_watermark_once(directory) {
-            Err(OpenError::Corrupt { .. }) => std::thread::sleep(TORN_READ_RETRY_DELAY),
+            Err(OpenError::Corrupt { .. }) => wait_for_owner(),
             result => return result,
         }
     }
@@ -225,4 +232,21 @@ fn encode_fields(format_version: u64, commit_number: u64) -> [[u8; 8]; 4] {
 
 fn convert_update_error(error: io::Error) -> StoreError {
     StoreError::Unavailable(format!("cannot update file {WATERMARK_FILE_NAME}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn torn_read_is_repeated_and_lasting_damage_is_reported() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(WATERMARK_FILE_NAME);
+        let [old, new] = [7, 8].map(|commit_number| encode_fields(FORMAT_VERSION, commit_number));
+        fs::write(&path, [new[0], new[1], new[2], old[3]].as_flattened()).unwrap();
+        assert!(matches!(read_watermark(directory.path()), Err(OpenError::Corrupt { .. })));
+        let finish_overwrite = || fs::write(&path, new.as_flattened()).unwrap();
+        let watermark = read_untorn_watermark(directory.path(), finish_overwrite).unwrap();
+        assert_eq!(watermark.synced_commit, 8);
+    }
 }

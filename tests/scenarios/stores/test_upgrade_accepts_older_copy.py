@@ -5,7 +5,9 @@ It succeeds after each remedy that its error names. With `--control`, the store 
 """
 
 import contextlib
+import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -13,13 +15,20 @@ import pytest
 
 from stores.test_upgrade_under_load import create_store_witness, move_to_postgres, start_processes
 from support.api import sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, find_release, run_command, run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
 from support.postgres import execute_sql
-from support.processes import is_ready, restart_with_log, stop_process
+from support.processes import (
+    read_metric,
+    restart_with_log,
+    stop_process,
+    suspend_process,
+    wait_for_store_check,
+)
+from support.recovery import recover_store
 
 OLD_BINARY = find_release("21bc6881")
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason="needs an earlier release")
@@ -129,7 +138,6 @@ def test_dev_up_refuses_older_copy():
         check_promise(answer.get("error", {}).get("code") == "conflict", f"{answer=}")
 
 
-@known_issue
 @pytest.mark.parametrize("store_kind", ["replicated", "embedded"])
 def test_upgrade_accepts_older_copy(store_kind):
     """Only the children of the embedded store's coordinator still have a bookmark."""
@@ -137,11 +145,46 @@ def test_upgrade_accepts_older_copy(store_kind):
         coordinators = cluster.find_processes("coordinator")
         if store_kind == "embedded":
             Path(coordinators[0]["data_dir"], "store.bookmark").unlink()
-        if any(run_command(*command)[0] for command in build_upgrade_commands(cluster)):
+        results = [run_command(*command) for command in build_upgrade_commands(cluster)]
+        if any(status for status, _ in results):
+            check_promise(all("older copy" in output for _, output in results), f"{results=}")
             return
-        for coordinator in coordinators:
-            coordinator["command"][0] = BINARY
-            restart_with_log(cluster, coordinator)
-        wait_until(lambda: all(map(is_ready, coordinators)), 30)
+        start_upgraded_coordinators(cluster)
         answer = cluster.sign("lost", "t", b"other")
         check_promise("signature" not in answer, "the lost ID has a second signature")
+
+
+def start_upgraded_coordinators(cluster):
+    """Return once each has accepted or refused the store."""
+    coordinators = cluster.find_processes("coordinator")
+    for coordinator in coordinators:
+        coordinator["command"][0] = BINARY
+        restart_with_log(cluster, coordinator)
+    for coordinator in coordinators:
+        wait_for_store_check(coordinator)
+
+
+@pytest.mark.parametrize("remedy", ["restore", "recover"])
+def test_first_start_refuses_older_copy(remedy):
+    """Only the children have a bookmark, and they do not answer `store upgrade`."""
+    with start_cluster_with_lost_id("embedded") as (cluster, copies):
+        [coordinator], signers = map(cluster.find_processes, ("coordinator", "signer"))
+        Path(coordinator["data_dir"], "store.bookmark").unlink()
+        [command] = build_upgrade_commands(cluster)
+        for signer in signers:
+            suspend_process(signer)
+        run_setup_command(*command)
+        for signer in signers:
+            os.kill(signer["pid"], signal.SIGCONT)
+        start_upgraded_coordinators(cluster)
+        is_refused = read_metric(coordinator, "nestsig_store_refused")
+        check_promise(IS_CONTROL or is_refused, "the older copy is accepted")
+        stop_process(coordinator)
+        if remedy == "restore":
+            copies.restore_copy("latest")
+        else:
+            recover_store(coordinator)
+        start_processes(cluster, [coordinator])
+        expected = "conflict" if remedy == "restore" or IS_CONTROL else "expired"
+        answer = cluster.sign("lost", "t", b"other")
+        check_promise(answer.get("error", {}).get("code") == expected, f"{answer=}")

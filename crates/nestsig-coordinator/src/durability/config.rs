@@ -24,3 +24,15 @@ impl StoreWitnessConfig {
         format!("{}/{}", self.coordinator_name, self.store_name).into()
     }
 }
+
+/// Whether a store that has no witnesses yet may get them. They accept it as it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum FirstStart {
+    /// It may.
+    #[default]
+    Allowed,
+    /// That is undecided, for this reason.
+    Delayed(String),
+    /// It may lack confirmed records, for this reason.
+    Refused(String),
+}

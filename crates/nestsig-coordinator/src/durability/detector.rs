@@ -22,8 +22,8 @@ use super::recovery::{RecoveryEnd, begin_recovery, finish_recovery};
 use super::transitions::{Transitions, create_configuration};
 use super::witness_links::{ReplyIndex, RequestIndex, WitnessLinks};
 use super::{
-    EXPIRED_VALUE, RecoveryOptions, StoreOperation, StoreResult, StoreState, StoreStatus,
-    StoreWitnessConfig,
+    EXPIRED_VALUE, FirstStart, RecoveryOptions, StoreOperation, StoreResult, StoreState,
+    StoreStatus, StoreWitnessConfig,
 };
 
 /// The store is checked this often even without calls.
@@ -133,6 +133,7 @@ pub(crate) struct RollbackDetector<Caller> {
     state: StoreState,
     history: History,
     links: WitnessLinks,
+    first_start: FirstStart,
     transitions: Transitions,
     intent_log: IntentLog,
     /// Whether a snapshot of the history's chain was fresh. An unchecked copy must not advance a lagging witness.
@@ -164,6 +165,7 @@ impl<Caller> RollbackDetector<Caller> {
             state: StoreState::Unchecked,
             history: History::default(),
             links: WitnessLinks::new(hash_parts("nestsig/store-challenge", &[&seed])),
+            first_start: FirstStart::Allowed,
             transitions: Transitions::default(),
             intent_log: IntentLog::new(hash_parts("nestsig/intent-seed", &[&seed])),
             may_propose: false,
@@ -185,6 +187,10 @@ impl<Caller> RollbackDetector<Caller> {
     pub(crate) fn configure(&mut self, config: StoreWitnessConfig) {
         self.links.configure(&config.witnesses);
         (self.owner, self.config, self.has_news) = (config.format_owner(), config, true);
+    }
+
+    pub(crate) fn set_first_start(&mut self, first_start: FirstStart) {
+        (self.first_start, self.has_news) = (first_start, true);
     }
 
     pub(crate) fn set_unix_time(&mut self, unix_time: Duration) {
@@ -315,6 +321,9 @@ impl<Caller> RollbackDetector<Caller> {
             );
             if self.history.get_settings().is_none() {
                 cause += "; a store's first start needs all of them, and a write";
+                if let FirstStart::Delayed(reason) = &self.first_start {
+                    cause = format!("{cause}; {reason}");
+                }
             }
             self.set_state(now, StoreState::Unwitnessed(cause));
             self.next_check.make_due();
@@ -482,7 +491,9 @@ impl<Caller> RollbackDetector<Caller> {
         }
         let settings = self.get_own_settings().filter(|_| self.history.are_settings_confirmed());
         let configuration = match settings {
-            None if self.history.get_settings().is_none() => {
+            None if self.history.get_settings().is_none()
+                && self.first_start == FirstStart::Allowed =>
+            {
                 let (owner, salt) = (self.owner.clone(), self.draw_salt());
                 Transitions::create_first_settings(owner, salt, &self.links)
             }
@@ -741,7 +752,10 @@ impl<Caller> RollbackDetector<Caller> {
             {
                 return Step::Repeat;
             }
-            None => result.check_novelty(&self.links),
+            None => match &self.first_start {
+                FirstStart::Refused(cause) => return Step::Refuse(cause.clone()),
+                FirstStart::Allowed | FirstStart::Delayed(_) => result.check_novelty(&self.links),
+            },
             Some(Settings { phase: Phase::Recovering { .. }, .. }) => Freshness::Undecided,
             Some(_) if waiting.is_fresh => Freshness::Fresh,
             Some(Settings { witnesses, .. }) => result.check_freshness(

@@ -25,7 +25,7 @@ pub(crate) mod store_queue;
 mod transitions;
 mod witness_links;
 
-pub use config::{StoreWitnessAddress, StoreWitnessConfig};
+pub use config::{FirstStart, StoreWitnessAddress, StoreWitnessConfig};
 pub(crate) use detector::RollbackDetector;
 pub use detector::StoreEffect;
 pub use operation::{EXPIRED_VALUE, StoreOperation, StoreResult};

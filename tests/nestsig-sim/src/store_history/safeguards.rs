@@ -1,6 +1,8 @@
 //! Removes one safeguard of the protocol, by altering what correct machines send, save or read.
 
-use nestsig_chain::{Advance, Chain, Checkpoint, Heads, Link, Reply, Settings, WitnessList};
+use nestsig_chain::{
+    Advance, Chain, Checkpoint, Fingerprint, Heads, Link, Position, Reply, Settings, WitnessList,
+};
 use nestsig_store::{Change, Horizon, Request, Response, Snapshot, StoreError, Write};
 use rand::RngExt;
 
@@ -50,6 +52,10 @@ pub enum RemovedSafeguard {
     Cutoff,
     /// A recovery withholds no result.
     WithheldResults,
+    /// A recovery discards the records that a fork may never have confirmed.
+    WriteIntents,
+    /// A copy is complete only if no later state has given an answer.
+    LatestAnswer,
     /// Retention deletes a record without advancing the horizon.
     Horizon,
     /// A read returns the snapshot of the coordinator's previous request.
@@ -108,6 +114,9 @@ impl Run {
                 Reply { checkpoint: Checkpoint::default(), ..reply }
             }
             RemovedSafeguard::ListInReply => Reply { witnesses: WitnessList::default(), ..reply },
+            RemovedSafeguard::LatestAnswer if reply.origin != Fingerprint::default() => {
+                Reply { latest_answer: Position::default(), ..reply }
+            }
             RemovedSafeguard::Confirmation => Reply { has_proposal: true, ..reply },
             RemovedSafeguard::FourthWitness if index == self.configured_indexes[0] => {
                 let checkpoint = Checkpoint { heads: Heads::default(), ..reply.checkpoint };
@@ -143,6 +152,9 @@ impl Run {
         let Some(safeguard) = self.removed_safeguard else {
             return self.stores[store_index].run_request(&request);
         };
+        if safeguard == RemovedSafeguard::WriteIntents && matches!(request, Request::Scan(_)) {
+            return Ok(Response::Values(Vec::new()));
+        }
         let (Request::Read(nestsig_store::Read { since, .. })
         | Request::Write(Write { since, .. })) = &request
         else {

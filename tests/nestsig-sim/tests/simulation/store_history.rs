@@ -96,6 +96,8 @@ define_removal_tests! {
     list_in_reply: ListInReply => "promise 3" from 12,
     cutoff: Cutoff => "promise 3" from 2,
     withheld_results: WithheldResults => "a signature after its erasure" from 39,
+    write_intents: WriteIntents => "a second signature" from 0,
+    latest_answer: LatestAnswer => "promise 3" from 0,
     horizon: Horizon => "promise 3" from 1,
     refusal_from_later_snapshot: RefusalFromLaterSnapshot => "the intact store is refused" from 1,
     adoption: Adoption => "records nothing" from 4,

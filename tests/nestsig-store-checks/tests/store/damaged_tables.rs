@@ -12,6 +12,7 @@ use nestsig_backup::{
 use nestsig_store::testing::{RecordWrites, generate_entry};
 use nestsig_store::{Consistency, HORIZON_KEY, Horizon, RecordStore, UNREADABLE_VALUE};
 use nestsig_store_rocksdb::rocksdb::{DB, Options};
+use nestsig_store_rocksdb::{Database, RocksConfig};
 use tempfile::tempdir;
 
 use crate::support::{erase_record, get_record, insert_records, open_store, read_files};
@@ -241,4 +242,38 @@ async fn table_file_of_another_store_is_never_read() {
     assert!(actual.keys().eq(expected.keys()));
     actual.retain(|_, value| value != UNREADABLE_VALUE);
     assert!(actual.iter().all(|(key, value)| expected[key] == value));
+}
+
+#[tokio::test]
+async fn table_of_values_with_a_damaged_unique_id_is_rebuilt_and_purged() {
+    for damages_whole_tail in [false, true] {
+        let directory = tempdir().unwrap();
+        let mut expected = create_store(directory.path(), 20).await;
+        let (path, mut table) = read_table(directory.path(), "values");
+        if damages_whole_tail {
+            let data_size = read_data_size(&table);
+            table[data_size..].split_last_chunk_mut::<100>().unwrap().0.fill(0);
+        } else {
+            let name = b"session.identity";
+            let offset = table.windows(name.len()).rposition(|bytes| bytes == name).unwrap();
+            table[offset + name.len() + 10] ^= 1;
+        }
+        fs::write(&path, table).unwrap();
+        // A failed compaction leaves this marker.
+        fs::write(path.with_extension("damaged"), "").unwrap();
+        drop(open_store(directory.path()));
+        // Damage elsewhere makes a backup compare the unique IDs itself.
+        let (other_path, other_table) = read_table(directory.path(), "default");
+        write_with_changed_bit(&other_path, &other_table, other_table.len() - 1);
+        assert!(restore_verified_records(directory.path()) == expected);
+        fs::write(other_path, other_table).unwrap();
+
+        let (store, erased) = (open_store(directory.path()), generate_entry(15));
+        erase_record(&store, 15).await;
+        expected.insert(erased.key, get_record(&store, 15).await.unwrap());
+        drop(store);
+        Database::open(&RocksConfig::new(directory.path()), &[]).unwrap().purge().unwrap();
+        assert!(!path.exists());
+        assert!(export_records(directory.path()).0 == expected);
+    }
 }

@@ -6,10 +6,10 @@ use anyhow::{Result, ensure};
 use nestsig_ceremony::{defaults, file_names};
 use nestsig_config::{ConfigFields, CoordinatorConfig, files};
 use nestsig_raft::{initialize_store, is_replicated_store};
+use nestsig_server::earlier_bookmarks::EarlierBookmarks;
 use nestsig_server::store_settings::{build_replication_config, create_admin_client};
 
 use super::cluster::{ClusterOptions, Plan};
-use crate::commands::store::Bookmark;
 
 /// Returns the configuration of each coordinator, or none if the store is embedded.
 fn load_member_configs(plan: &Plan) -> Result<Vec<CoordinatorConfig>> {
@@ -40,9 +40,9 @@ pub(super) fn check_earlier_store(plan: &Plan, options: &ClusterOptions) -> Resu
     let kind =
         ConfigFields::read(&config_path).ok().and_then(|fields| fields.get::<String>("store.kind"));
     if kind.as_deref() == Some("embedded")
-        && let Some(bookmark) = Bookmark::read_file(&config_path)?
+        && let Some(bookmarks) = EarlierBookmarks::read_file(&config_path)?
     {
-        bookmark.check_directory(&match &options.store_dir {
+        bookmarks.check_directory(&match &options.store_dir {
             Some(parent) => parent.join("0"),
             None => node_directory.join(defaults::STORE_DIRECTORY),
         })?;

@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use nestsig_backup::is_encrypted_backup;
 use nestsig_config::KeyProtection;
 
 use crate::commands::print_warning;
@@ -21,8 +22,12 @@ pub(super) struct EncryptionOptions {
 }
 
 impl EncryptionOptions {
-    /// Returns the identity file, which is beside `source_path` by default.
-    pub(super) fn prepare_identity_file(&self, source_path: &Path) -> Result<Option<PathBuf>> {
+    /// Returns the identity file, which is beside `source_path` by default. No new key can read an encrypted `base`.
+    pub(super) fn prepare_identity_file(
+        &self,
+        source_path: &Path,
+        base: Option<&Path>,
+    ) -> Result<Option<PathBuf>> {
         let path = match &self.identity_file {
             _ if self.unencrypted => return Ok(None),
             Some(path) => path.clone(),
@@ -33,6 +38,15 @@ impl EncryptionOptions {
             None => source_path.with_file_name(DEFAULT_IDENTITY_FILE_NAME),
         };
         if !path.exists() {
+            if let Some(base) = base {
+                ensure!(
+                    !is_encrypted_backup(base)
+                        .with_context(|| format!("cannot read {}", base.display()))?,
+                    "{} is missing; expected --identity-file with the key of {}",
+                    path.display(),
+                    base.display()
+                );
+            }
             match KeyProtection::create_identity_file(&path) {
                 Ok(_) => print_warning(format!(
                     "created {}, without which no backup can be restored; copy it to another \

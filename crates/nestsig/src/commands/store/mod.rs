@@ -1,6 +1,5 @@
 //! `nestsig store`: creation, backup, restore, export and replication of the record store.
 
-mod bookmark_check;
 mod coordinators;
 mod encryption;
 mod export;
@@ -22,7 +21,6 @@ use nestsig_server::store_settings::{build_postgres_config, create_admin_client}
 use nestsig_server::store_witnesses::collect_checkpoints;
 use nestsig_store_postgres::PostgresConfig;
 
-pub(crate) use self::bookmark_check::Bookmark;
 use self::encryption::EncryptionOptions;
 pub(crate) use self::lifecycle::create_embedded_store;
 use crate::commands::{print_line, print_warning};
@@ -168,8 +166,8 @@ fn run_backup(arguments: &BackupArguments) -> Result<()> {
          start a majority and use --config, or add --accept-data-loss"
     );
     let directory = source.find_directory()?;
-    let identity_file =
-        encryption.prepare_identity_file(source.config.as_ref().unwrap_or(&directory.directory))?;
+    let source_path = source.config.as_ref().unwrap_or(&directory.directory);
+    let identity_file = encryption.prepare_identity_file(source_path, base.as_deref())?;
     let backup_output = BackupOutput { path: output.clone(), identity_file };
     let record_count = match base {
         Some(base) => create_incremental_backup(directory, base, backup_output)?,

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use nestsig_ceremony::ConfigUpgrade;
 use nestsig_config::{StoreConfig, StoreWitnessPeer};
+use nestsig_server::earlier_bookmarks::EarlierBookmarks;
 use nestsig_server::store_settings::build_postgres_config;
 use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 
-use super::Bookmark;
 use crate::commands::print_line;
 
 #[derive(clap::Args)]
@@ -29,17 +29,20 @@ pub(crate) struct Arguments {
 pub(super) fn upgrade_store(arguments: Arguments) -> Result<()> {
     let Arguments { config, witnesses, test_cluster } = arguments;
     let upgrade = ConfigUpgrade::prepare(&config, &witnesses, test_cluster)?;
-    let bookmark = Bookmark::read_file(&config)?;
+    let own_bookmarks = EarlierBookmarks::read_file(&config)?;
+    let collect_bookmarks =
+        || own_bookmarks.map(|bookmarks| bookmarks.ask_children(upgrade.get_config()));
     match &upgrade.get_config().store {
         // A directory needs no conversion: its first commit starts its hash chain.
         StoreConfig::Embedded { directory, .. } => {
             check_stopped(directory)?;
-            bookmark.map_or(Ok(()), |bookmark| bookmark.check_directory(directory))?;
+            collect_bookmarks().map_or(Ok(()), |bookmarks| bookmarks.check_directory(directory))?;
         }
         StoreConfig::Replicated { directory, .. } => check_stopped(directory)?,
         store @ StoreConfig::Postgres { .. } => {
             let postgres_config = build_postgres_config(store)?;
-            bookmark.map_or(Ok(()), |bookmark| bookmark.check_postgres(&postgres_config))?;
+            collect_bookmarks()
+                .map_or(Ok(()), |bookmarks| bookmarks.check_postgres(&postgres_config))?;
             upgrade_tables(&postgres_config)?;
         }
     }

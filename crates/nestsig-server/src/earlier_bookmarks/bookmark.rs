@@ -1,25 +1,31 @@
-//! Before an upgrade, compares a store with the bookmark file of a release up to 21bc6881, by that
-//! release's rules. The store's witnesses have no earlier state, so they would accept an older copy.
+//! A bookmark of a release up to 21bc6881, and that release's rules for comparing it with a store.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use nestsig_chain::SETTINGS_KEY;
-use nestsig_config::{ConfigFields, StoreWitnessPeer};
 use nestsig_store::{HORIZON_KEY, Horizon};
-use nestsig_store_postgres::{PostgresConfig, UpgradeReader};
-use nestsig_store_rocksdb::checkpoint::StoreView;
 
-const FILE_BYTES: usize = 96;
+pub(super) const PAYLOAD_BYTES: usize = 96;
+/// Only a store that such a release has used has this record.
+pub(super) const IDENTITY_KEY: &[u8] = b"\0identity";
 const CHECKSUM_OFFSET: usize = 56;
 /// A position's key continues with a time and an issuer. A store that has it has all earlier commits.
 const POSITION_PREFIX: &[u8] = b"\0p";
 
-/// The claim of a coordinator's file that its store has reached a position.
-pub(crate) struct Bookmark {
-    path: PathBuf,
+/// Who has kept a bookmark.
+#[derive(Clone)]
+pub(super) enum Holder {
+    File(PathBuf),
+    /// A child's name and address.
+    Replica(String),
+}
+
+/// The claim that a store has reached a position.
+pub(super) struct Bookmark {
+    holder: Holder,
     /// The store ID and the branch.
     identity: [u64; 2],
     time_ms: u64,
@@ -29,68 +35,63 @@ pub(crate) struct Bookmark {
 }
 
 impl Bookmark {
-    /// Returns `None` if the configuration is upgraded, or its file is missing, empty or damaged.
-    pub(crate) fn read_file(config_path: &Path) -> Result<Option<Self>> {
-        let fields = ConfigFields::read(config_path)?;
-        let path = match fields.get_path("bookmark_file") {
-            Some(path) => path,
-            None if fields.get::<Vec<StoreWitnessPeer>>("store.witnesses").is_some() => {
-                return Ok(None);
-            }
-            None => config_path.with_file_name("store.bookmark"),
-        };
-        let content = match std::fs::read(&path) {
+    /// Returns `None` if the file at `path` is missing, empty or damaged.
+    pub(super) fn read_file(path: &Path) -> Result<Option<Self>> {
+        let content = match std::fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
+        ensure!(
+            [0, PAYLOAD_BYTES].contains(&content.len()),
+            "{}: expected {PAYLOAD_BYTES} bytes, got {}; correct bookmark_file, or delete the file",
+            path.display(),
+            content.len()
+        );
+        Ok(Self::decode_payload(&content, Holder::File(path.into())))
+    }
+
+    /// Returns the last of one replica's `payloads`, and those of its store with a later time. The others precede it.
+    pub(super) fn select_latest(payloads: &[Bytes], holder: &Holder) -> Vec<Self> {
+        let decode_payload = |payload: &Bytes| Self::decode_payload(payload, holder.clone());
+        let mut bookmarks = Vec::from_iter(payloads.iter().filter_map(decode_payload));
+        if let Some(&Self { identity, time_ms, .. }) = bookmarks.last() {
+            bookmarks
+                .retain(|bookmark| bookmark.identity == identity && bookmark.time_ms >= time_ms);
+        }
+        bookmarks
+    }
+
+    fn decode_payload(payload: &[u8], holder: Holder) -> Option<Self> {
         let [version, store_id, branch, time_ms, issuer, branch_tag, logical_time, checksum] =
-            match content.len() {
-                0 => return Ok(None),
-                FILE_BYTES => decode_integers(&content).context("the bookmark is too short")?,
-                actual => bail!(
-                    "{}: expected {FILE_BYTES} bytes, got {actual}; correct bookmark_file, or delete the file",
-                    path.display()
-                ),
-            };
+            decode_integers(payload)?;
         // Releases before 21bc6881 wrote no checksum.
         let is_intact = (logical_time, checksum) == (0, 0)
-            || checksum == u64::from(crc32c::crc32c(&content[..CHECKSUM_OFFSET]));
+            || checksum == u64::from(crc32c::crc32c(&payload[..CHECKSUM_OFFSET]));
         let (identity, is_from_972cbe9) = ([store_id, branch], branch_tag == 0);
-        let bookmark = Self { path, identity, time_ms, issuer, logical_time, is_from_972cbe9 };
-        Ok((version == 1 && is_intact).then_some(bookmark))
+        (version == 1 && is_intact).then_some(Self {
+            holder,
+            identity,
+            time_ms,
+            issuer,
+            logical_time,
+            is_from_972cbe9,
+        })
     }
 
-    /// Checks an embedded store. The directory of a replicated member may lag, and so proves nothing.
-    pub(crate) fn check_directory(&self, directory: &Path) -> Result<()> {
-        let view = StoreView::open(directory).with_context(|| self.describe_failure())?;
-        self.check_store(&view)
-    }
-
-    pub(super) fn check_postgres(&self, config: &PostgresConfig) -> Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let reader = runtime.block_on(UpgradeReader::connect(config))?;
-        self.check_store(&(runtime, reader))
-    }
-
-    fn check_store(&self, store: &dyn RecordReader) -> Result<()> {
-        match self.is_satisfied(store).with_context(|| self.describe_failure())? {
-            true => Ok(()),
-            false => bail!(
-                "the store is an older copy, or another store: {} shows confirmed records up to Unix \
-                 time {} ms, which it lacks, so their IDs could get a second signature. Put the current \
-                 store back, or accept the loss with the previous release's `nestsig store recover \
-                 --accept-data-loss` or by deleting that file. Then repeat this command",
-                self.path.display(),
-                self.time_ms
-            ),
-        }
-    }
-
-    fn describe_failure(&self) -> String {
-        format!(
-            "cannot compare the store with {}; delete that file to skip this",
-            self.path.display()
-        )
+    /// Returns how `store` falls short of it.
+    pub(super) fn describe_loss(&self, store: &dyn RecordReader) -> Result<Option<String>> {
+        let (holder, remedy) = match &self.holder {
+            Holder::File(path) => (path.display().to_string(), "delete that file"),
+            Holder::Replica(name) => (name.clone(), "stop that replica meanwhile"),
+        };
+        let is_satisfied = (self.is_satisfied(store)).with_context(|| {
+            format!("cannot compare the store with the bookmark of {holder}; {remedy} to skip this")
+        })?;
+        Ok((!is_satisfied).then(|| format!(
+            "it is an older copy, or another store: {holder} shows confirmed records up to Unix time {} ms, which it \
+             lacks, so their IDs could get a second signature (if that bookmark is wrong, {remedy})",
+            self.time_ms
+        )))
     }
 
     fn is_satisfied(&self, store: &dyn RecordReader) -> Result<bool> {
@@ -105,7 +106,7 @@ impl Bookmark {
         if store.read_value(SETTINGS_KEY)?.is_some() {
             return Ok(true);
         }
-        let identity = store.read_value(b"\0identity")?;
+        let identity = store.read_value(IDENTITY_KEY)?;
         let Some(identity @ [_, branch]) =
             identity.and_then(|value| decode_integers(value.get(1..)?))
         else {
@@ -177,31 +178,11 @@ fn encode_key(prefix: &[u8], integers: &[u64]) -> Vec<u8> {
     prefix.iter().copied().chain(integers.iter().flat_map(|value| value.to_be_bytes())).collect()
 }
 
-trait RecordReader {
+pub(super) trait RecordReader {
     fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>>;
 
     /// Returns one page of keys from `start_key` on.
     fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>>;
-}
-
-impl RecordReader for StoreView {
-    fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.get_record(key)?)
-    }
-
-    fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>> {
-        Ok(StoreView::scan_keys(self, start_key)?)
-    }
-}
-
-impl RecordReader for (tokio::runtime::Runtime, UpgradeReader) {
-    fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.0.block_on(self.1.read_value(key))?)
-    }
-
-    fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>> {
-        Ok(self.0.block_on(self.1.scan_keys(start_key))?)
-    }
 }
 
 #[cfg(test)]
@@ -227,7 +208,7 @@ mod tests {
     #[test]
     fn missing_position_passes_only_if_voided_or_deleted_by_retention() {
         let bookmark = Bookmark {
-            path: PathBuf::new(),
+            holder: Holder::File(PathBuf::new()),
             identity: [7, 0],
             time_ms: 100,
             issuer: 5,
