@@ -63,7 +63,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     );
     let call_log = audit_log.clone().map(|log| CallLog::new(log, spool_path)).transpose()?;
     let store = tokio::select! {
-        store = StoreAdapter::open(&initial, &credentials) => store?,
+        store = StoreAdapter::open(&initial, &config_path, &credentials) => store?,
         () = signals.wait_for_shutdown() => return Ok(()),
     };
 
@@ -143,7 +143,8 @@ pub fn check_coordinator(config: &CoordinatorConfig, config_path: &Path) -> Resu
         .context("tree_history_file")?;
     TreeHistory::new(config.get_tree_history_path(config_path)).check_names(config)?;
     let StoreConfig::Postgres { url_file, .. } = &config.store else { return Ok(Vec::new()) };
-    let postgres_config = crate::store_settings::build_postgres_config(&config.store)?;
+    let postgres_config =
+        crate::store_settings::build_encrypted_postgres_config(config, config_path)?;
     postgres_config.check_settings().with_context(|| url_file.display().to_string())
 }
 

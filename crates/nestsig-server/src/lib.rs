@@ -7,6 +7,7 @@ mod checked_store;
 mod coordinator;
 pub mod earlier_bookmarks;
 mod group;
+pub mod record_keys;
 mod record_store;
 mod replication_metrics;
 pub mod store_settings;

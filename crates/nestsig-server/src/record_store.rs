@@ -1,7 +1,7 @@
 //! Connects the coordinator's state machine to the configured record store.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -22,6 +22,7 @@ use nestsig_wire::machine::Metric;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::record_keys::RecordKeys;
 use crate::store_settings::{
     build_postgres_config, build_replication_config, build_rocks_config, find_member_name,
 };
@@ -52,6 +53,7 @@ pub(crate) struct StoreAdapter {
 
 async fn open_store(
     coordinator: &CoordinatorConfig,
+    config_path: &Path,
     credentials: &Credentials,
 ) -> Result<(Arc<dyn RecordStore>, StoreLocation)> {
     let config = &coordinator.store;
@@ -67,8 +69,12 @@ async fn open_store(
             (Arc::new(store), StoreLocation::Directory(directory.clone()))
         }
         StoreConfig::Postgres { .. } => {
-            let store =
-                Arc::new(PostgresStore::connect(load_postgres_config(config, credentials)?).await?);
+            let record_keys = RecordKeys::load(coordinator, config_path)?;
+            let cipher = record_keys.create_cipher();
+            let postgres_config =
+                PostgresConfig { cipher, ..load_postgres_config(config, credentials)? };
+            let store = Arc::new(PostgresStore::connect(postgres_config).await?);
+            record_keys.save_current_key();
             store.join_peers(&find_member_name(coordinator)?).await?;
             (store.clone(), StoreLocation::Postgres(store))
         }
@@ -85,9 +91,10 @@ fn load_postgres_config(config: &StoreConfig, credentials: &Credentials) -> Resu
 impl StoreAdapter {
     pub(crate) async fn open(
         config: &CoordinatorConfig,
+        config_path: &Path,
         credentials: &Credentials,
     ) -> Result<Arc<Self>> {
-        let (store, location) = open_store(config, credentials).await?;
+        let (store, location) = open_store(config, config_path, credentials).await?;
         Ok(Arc::new(Self {
             is_witnessed: AtomicBool::new(false),
             has_written: AtomicBool::new(false),

@@ -10,6 +10,8 @@ use nestsig_records::records::is_tombstone_of;
 use nestsig_store_postgres::PostgresConfig;
 use nestsig_store_rocksdb::RocksConfig;
 
+use crate::record_keys::RecordKeys;
+
 /// Returns the settings of a RocksDB directory, with defaults for absent values.
 pub fn build_rocks_config(
     directory: &Path,
@@ -36,6 +38,15 @@ pub fn build_postgres_config(store: &StoreConfig) -> Result<PostgresConfig> {
         connection_count: connection_count.unwrap_or(PostgresConfig::DEFAULT_CONNECTION_COUNT),
         ..PostgresConfig::read_url_file(url_file)?
     })
+}
+
+/// Like [`build_postgres_config`], for a command that reads or writes clients' records.
+pub fn build_encrypted_postgres_config(
+    config: &CoordinatorConfig,
+    config_path: &Path,
+) -> Result<PostgresConfig> {
+    let cipher = RecordKeys::load(config, config_path)?.create_cipher();
+    Ok(PostgresConfig { cipher, ..build_postgres_config(&config.store)? })
 }
 
 /// Returns `store.member_name`, or its default: the host name and the port of `grpc_listen`.

@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::ConnectError;
 use crate::hosts::split_hosts;
 use crate::tls::TlsSettings;
 use crate::url::parse_url;
+use crate::{ConnectError, RecordCipher};
 
 /// Applies per address, so that an unreachable host does not delay a failover for long.
 const DEFAULT_TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,6 +32,8 @@ pub struct PostgresConfig {
     pub connection_count: usize,
     /// Receives the expiries of the servers' certificates, `sslrootcert` and `sslcert`.
     pub expiries: PeerExpiries,
+    /// Encrypts and decrypts values.
+    pub cipher: Arc<RecordCipher>,
 }
 
 impl PostgresConfig {
@@ -46,6 +48,7 @@ impl PostgresConfig {
             ca_certificate: None,
             connection_count: Self::DEFAULT_CONNECTION_COUNT,
             expiries: PeerExpiries::default(),
+            cipher: Arc::default(),
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! The chain's links are rows of the same table, so whatever restores the records restores them too.
 
+mod cipher;
 mod config;
 mod connect_error;
 mod connection;
@@ -25,6 +26,7 @@ mod url;
 mod verifier;
 mod writes;
 
+pub use cipher::RecordCipher;
 pub use config::PostgresConfig;
 pub use connect_error::ConnectError;
 pub use import::PostgresImport;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use nestsig_store::{
-    Consistency, DiskUsage, PeerView, Read, RecordStore, Snapshot, StoreError, StoreMetrics,
-    Values, Write, validate_keys,
+    Change, Consistency, DiskUsage, PeerView, Read, RecordStore, Snapshot, StoreError,
+    StoreMetrics, Values, Write, validate_keys,
 };
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ use crate::reads::measure_table_size;
 use crate::request_groups::{ReadGroup, ReadRequest, WriteGroup};
 use crate::schema::{SchemaMode, upgrade_schema};
 use crate::servers::ServerSelector;
-use crate::{ConnectError, PostgresConfig};
+use crate::{ConnectError, PostgresConfig, RecordCipher};
 
 /// A [`RecordStore`] in a PostgreSQL database. It reconnects after errors.
 pub struct PostgresStore {
@@ -31,6 +31,7 @@ pub struct PostgresStore {
     selector: Arc<ServerSelector>,
     health: Arc<ServerHealth>,
     membership: Arc<Membership>,
+    cipher: Arc<RecordCipher>,
 }
 
 impl PostgresStore {
@@ -76,7 +77,15 @@ impl PostgresStore {
         }
         tasks.spawn(selector.clone().replace_unusable_servers(health.clone()));
         let (tasks, membership) = (Mutex::new(tasks), Arc::default());
-        Ok(Self { read_pool, write_pool, tasks, selector, health, membership })
+        Ok(Self {
+            read_pool,
+            write_pool,
+            tasks,
+            selector,
+            health,
+            membership,
+            cipher: config.cipher,
+        })
     }
 
     /// Records this process as the coordinator `name`, and starts to exchange statuses. It must precede
@@ -140,17 +149,30 @@ pub(crate) async fn connect_once(
 impl RecordStore for PostgresStore {
     async fn get(&self, keys: Vec<Bytes>, consistency: Consistency) -> Result<Values, StoreError> {
         validate_keys(&keys)?;
-        self.read_pool.call(|reply| ReadRequest::Get(keys, consistency, reply)).await
+        let values =
+            self.read_pool.call(|reply| ReadRequest::Get(keys.clone(), consistency, reply)).await?;
+        Ok(self.cipher.decrypt_values(&keys, values))
     }
 
     async fn read_snapshot(&self, read: Read) -> Result<Snapshot, StoreError> {
         validate_keys(&read.keys)?;
-        self.read_pool.call(|reply| ReadRequest::Snapshot(read, reply)).await
+        let keys = read.keys.clone();
+        let snapshot = self.read_pool.call(|reply| ReadRequest::Snapshot(read, reply)).await?;
+        Ok(Snapshot { values: self.cipher.decrypt_values(&keys, snapshot.values), ..snapshot })
     }
 
-    async fn write_change(&self, write: Write) -> Result<Snapshot, StoreError> {
+    async fn write_change(&self, mut write: Write) -> Result<Snapshot, StoreError> {
         write.change.validate()?;
-        self.write_pool.call(|reply| (write, reply)).await
+        let mut keys = Vec::new();
+        if let Change::Insert(entries) | Change::Erase(entries) = &write.change {
+            keys.extend(entries.iter().map(|entry| entry.key.clone()));
+        }
+        // A tombstone holds no secret.
+        if let Change::Insert(entries) = &mut write.change {
+            self.cipher.encrypt_entries(entries);
+        }
+        let snapshot = self.write_pool.call(|reply| (write, reply)).await?;
+        Ok(Snapshot { values: self.cipher.decrypt_values(&keys, snapshot.values), ..snapshot })
     }
 
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nestsig_chain::Closure;
-use nestsig_store::{Change, Entry, Horizon, INTENT_KEY_PREFIX, SCAN_PAGE_KEYS, Values};
+use nestsig_store::{
+    Change, Entry, Horizon, INTENT_KEY_PREFIX, SCAN_PAGE_KEYS, UNREADABLE_VALUE, Values,
+};
 
 use super::closure::{is_closed, parse_client_id};
 use super::intents::{
@@ -226,7 +228,11 @@ impl Invalidation {
             InvalidationStep::ReadRecords(records) => {
                 let entries = Vec::from_iter(records.into_iter().zip(values).filter_map(
                     |((key, hash), value)| {
-                        (hash_value(&value?) == hash).then(|| Entry::new(key, EXPIRED_VALUE))
+                        value
+                            .is_some_and(|value| {
+                                value == UNREADABLE_VALUE || hash_value(&value) == hash
+                            })
+                            .then(|| Entry::new(key, EXPIRED_VALUE))
                     },
                 ));
                 if !entries.is_empty() {

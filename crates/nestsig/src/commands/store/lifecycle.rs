@@ -11,7 +11,9 @@ use nestsig_chain::compute_quorum_size;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_coordinator::RecoveryOptions;
 use nestsig_records::records::{ReservationRecord, SessionRecord, encode_key};
-use nestsig_server::store_settings::{build_postgres_config, build_replication_config};
+use nestsig_server::store_settings::{
+    build_encrypted_postgres_config, build_postgres_config, build_replication_config,
+};
 use nestsig_server::store_witnesses::{Recovery, collect_checkpoints, recover_store};
 use nestsig_store::RecordStore;
 use nestsig_store_postgres::PostgresStore;
@@ -81,8 +83,9 @@ pub(super) async fn create_store(config_path: &Path) -> Result<()> {
 
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn accept_loss(arguments: RecoverArguments) -> Result<()> {
-    let RecoverArguments { config, id_prefix, cutoff_ms, replace_witnesses, .. } = arguments;
-    let config = &CoordinatorConfig::load(&config)?;
+    let RecoverArguments { config: config_path, id_prefix, cutoff_ms, replace_witnesses, .. } =
+        arguments;
+    let config = &CoordinatorConfig::load(&config_path)?;
     check_user(&config.store)?;
     let replication_config = matches!(config.store, StoreConfig::Replicated { .. })
         .then(|| build_replication_config(&config.store))
@@ -100,9 +103,9 @@ pub(super) async fn accept_loss(arguments: RecoverArguments) -> Result<()> {
         StoreConfig::Embedded { directory, .. } | StoreConfig::Replicated { directory, .. } => {
             Arc::new(RocksStore::open(RocksConfig::new(directory))?)
         }
-        StoreConfig::Postgres { .. } => {
-            Arc::new(PostgresStore::connect(build_postgres_config(&config.store)?).await?)
-        }
+        StoreConfig::Postgres { .. } => Arc::new(
+            PostgresStore::connect(build_encrypted_postgres_config(config, &config_path)?).await?,
+        ),
     };
     if let Some(prefix) = &id_prefix {
         check_unused_prefix(&*store, prefix).await?;

@@ -17,7 +17,8 @@ use nestsig_backup::{
 use nestsig_chain::compute_quorum_size;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_raft::is_replicated_store;
-use nestsig_server::store_settings::{build_postgres_config, create_admin_client};
+use nestsig_server::record_keys::RecordKeys;
+use nestsig_server::store_settings::{build_encrypted_postgres_config, create_admin_client};
 use nestsig_server::store_witnesses::collect_checkpoints;
 use nestsig_store_postgres::PostgresConfig;
 
@@ -117,6 +118,9 @@ pub(crate) struct RestoreArguments {
     /// The PEM file of the CA that issued the PostgreSQL server's certificate.
     #[arg(long, value_name = "FILE", conflicts_with = "directory")]
     postgres_ca_certificate: Option<PathBuf>,
+    /// The configuration of a coordinator of that database, whose key encrypts the signatures there.
+    #[arg(long, value_name = "FILE", conflicts_with = "directory")]
+    config: Option<PathBuf>,
     /// Accept a partial backup of a damaged store, which may lack IDs.
     #[arg(long, conflicts_with = "postgres_url_file")]
     accept_data_loss: bool,
@@ -177,9 +181,15 @@ fn run_backup(arguments: &BackupArguments) -> Result<()> {
 }
 
 fn run_export(source: &Source, includes_unverified_results: bool) -> Result<()> {
-    match source.config.as_deref().map(CoordinatorConfig::load).transpose()? {
-        Some(CoordinatorConfig { store: store @ StoreConfig::Postgres { .. }, .. }) => {
-            export::export_postgres(build_postgres_config(&store)?)
+    match source
+        .config
+        .as_deref()
+        .map(CoordinatorConfig::load)
+        .transpose()?
+        .zip(source.config.as_deref())
+    {
+        Some((config @ CoordinatorConfig { store: StoreConfig::Postgres { .. }, .. }, path)) => {
+            export::export_postgres(build_encrypted_postgres_config(&config, path)?)
         }
         _ => export::export_directory(source.find_directory()?, includes_unverified_results),
     }
@@ -237,6 +247,15 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
             let url_file = arguments.postgres_url_file.context("--postgres-url-file is missing")?;
             let mut config = PostgresConfig::read_url_file(&url_file)?;
             config.ca_certificate = arguments.postgres_ca_certificate;
+            match &arguments.config {
+                Some(path) => {
+                    config.cipher =
+                        RecordKeys::load(&CoordinatorConfig::load(path)?, path)?.create_cipher()
+                }
+                None => print_warning(
+                    "without --config, PostgreSQL holds these signatures unencrypted, also after their erasure",
+                ),
+            }
             import_into_postgres(input, config)?
         }
     };
