@@ -59,6 +59,8 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [store-witness-simulation](store-witness-simulation.md) | Seeds, removed safeguards and the bugs that they found |
 | [store-witnesses](store-witnesses.md) | A quorum of witnesses that holds the head of the store's hash chain |
 | [store-witness-process](store-witness-process.md) | The store witness's process, file and set-up |
+| [store-write-intents](store-write-intents.md) | Telling a fork's unconfirmed records from the confirmed ones |
+| [store-postgres-encryption](store-postgres-encryption.md) | Erased signatures in dead rows, WAL and archives |
 | [store-chain-rocksdb](store-chain-rocksdb.md) | Links and atomic snapshots in the embedded and the replicated store |
 | [hedging](hedging.md) | Hedging policies, replica choice and batch size |
 | [replica-choice](replica-choice.md) | Which replica issues nonces, and when they are withdrawn |

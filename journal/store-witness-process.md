@@ -15,12 +15,13 @@ a coordinator is listed, so other witnesses need no further file.
 |---|---|---|
 | Write a temporary file, and rename it | 2, both with metadata | Rejected. It also fails on a full disk. |
 | Append to a log | 1, with the file's length | Rejected. It needs compaction and free space. |
-| Two checksummed slots in a file of zeros | 1, without metadata | Chosen |
+| Two checksummed slots in a preallocated file | 1, without metadata | Chosen |
 
 The options were compared by counting, not timed. A thread of its own saves, so a slow disk delays no signer's reply.
 
-- A torn slot leaves the other one, which holds what the last reply reported. Later damage to the newer slot looks the same, and makes
-  the witness stale by one save, which the quorum tolerates for one witness.
+- A torn slot leaves the other one, which holds what the last reply reported. With one checksum per slot, later damage to the newer slot looked the same, and made
+  the witness stale by one save. Each sector now has its own checksum and its save's number: a torn save has only intact sectors, and anything else makes a new witness.
+  Drawing a new ID after every torn save was rejected, since one power loss could then end the quorum.
 - A file of the wrong length counts as lost, since truncation may have removed only the newer slot. The witness then draws a new ID.
 - A start syncs the file first: a killed process may have left the newer slot unsynced, and the next save overwrites the other.
 - A damaged file is overwritten, so `checkpoint_file` must end in `.checkpoints`. The first version would have zeroed a key that the
@@ -35,7 +36,6 @@ checker accepts no such fault as the cause of any answer.
 ## The upgrade
 
 `store upgrade` validates the converted configuration in memory, upgrades a PostgreSQL schema, and writes the file last. Each step is
-idempotent. It does not ask the children for their bookmarks, which would have kept that protocol alive, so the witnesses accept whichever
-store the operator stopped.
+idempotent. It and the first start [compare the store with the earlier bookmarks](bugs/records/upgrade-accepts-older-copy.md).
 
 A parent still skips child records of type 8, because a device that follows the earlier interface returns its bookmarks on every link.

@@ -8,7 +8,7 @@ the cutoff, retention, six witnesses or any of its code. The simulations below, 
 | Run | Real code | Faults | Seeds run | In CI |
 |---|---|---|---|---|
 | `store_history` | Coordinators without a tree, and 4 or 6 witnesses | 32 kinds, 40 per seed | 20,000 passed, and 4,000 pass since recoveries also use earlier configurations | 200 |
-| The last two phases of every seed | Also signers, groups, reservations and the sweep | Crashed witnesses, rollbacks, forks, lossy failovers, a recovery | 2,200 alone, of which three showed the open bug below; 248 with all phases pass | 48 |
+| The last two phases of every seed | Also signers, groups, reservations and the sweep | Crashed witnesses, rollbacks, forks, lossy failovers, a recovery | 2,200 alone, of which three showed the bug of a recovered fork; 248 with all phases pass | 48 |
 | Raft's `simulation::coordinators` | Also three Raft members | Power loss, pauses, partitions, full and old disks, a restore of all members | 600 pass | 16 |
 
 One run with everything was rejected: a seed without a tree takes about 50 ms, and the bugs below needed up to 5,000 seeds. The price is two small drivers of `StoreWitness`.
@@ -25,11 +25,10 @@ workspace build links. Those runs have their own phases and only the clients' ch
 | The recovery of a backup from before the list grew from four to six asked three witnesses, which share only one with a quorum of six. | Reading | The next row's fix covers it. |
 | A backup with its old configuration asked witnesses that had left the list. Their cutoff was old, and their successors were not fenced. | Seed 12 shows it. | [A witness holds the list](store-witnesses.md#retired-witnesses) of its checkpoint. |
 
-Each has a test in `nestsig-coordinator/tests/durability/recovery.rs`, as has this one, which is open. The checkers avoid exactly it.
+Each has a test in `nestsig-coordinator/tests/durability/recovery.rs`. [Write intents](store-write-intents.md) have since fixed one more:
 
 - **A recovered fork returns what it never confirmed.** A coordinator writes before it learns that its store was replaced. If that copy is then recovered, an ID that the other
-  copy had answered has a second record. A signature is withheld until `repeated_erasures` is set, and a reservation is returned at once. A record does not say which link wrote it,
-  and a witness keeps no old links, so a recovery cannot tell these records from confirmed ones. Withholding every closed ID for good would also end every open channel.
+  copy had answered has a second record. A signature is withheld until `repeated_erasures` is set, and a reservation is returned at once. No record said which link had written it.
 
 A wrong guess: eight of 200 seeds ended refused after `--replace-witnesses`. Coordinators that had kept running gave the new witnesses their confirmed checkpoint of a higher
 branch. That is safe, and the manual already says to stop them.
@@ -60,6 +59,8 @@ Each is removed from outside, by altering messages, snapshots or saves. The seed
 | The list in a witness's reply | 12 | `not_found` after an answer |
 | The cutoff | 2 | `not_found` after an answer |
 | Withheld results | 39 | A signature after its erasure |
+| Write intents | 86 | A second signature |
+| The position of the latest answer | 6 | A second signature |
 | The horizon of a deletion | 1 | A second signature |
 | A refusal only from a later snapshot | 1 | The intact store is refused |
 | Adoption | 4 | A stall with one witness down |

@@ -62,8 +62,11 @@ voters, and is refused without a quorum of it. It checks again on the replies th
 
 **Cost.** With four witnesses a list has 85 bytes. A request has two, and a reply and a saved entry have one. The effect on the rate was not measured.
 
-**Limit.** `--replace-witnesses` does not reach the replaced witnesses. Four of 1,600 seeds gave a wrong answer when those kept running and later served an older copy, so the manual
-says to stop them, and the simulated operator does.
+**Replaced witnesses.** Four of 1,600 seeds gave a wrong answer when the witnesses that `--replace-witnesses` had replaced kept running, and later served an older copy. The settings now hold the
+witnesses' addresses, and the command fails while a replaced one answers. Fencing them instead was rejected: a drill with its own witnesses would stop production.
+
+No fix exists for those that it cannot reach. The old store, its configuration and a quorum of its witnesses receive no message from the recovery, so their states are those of a run without it, in which they
+must answer. The option exists to proceed without that quorum. Children cannot carry the news, since devices keep nothing. `unreachable_replaced_witnesses_refuse_the_original` is the expected failure.
 
 ## Bugs that this removes
 

@@ -49,6 +49,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A long-absent replica gets a recovered store refused](long-absent-replica-refuses-recovered-store.md)
 - [The loss of a bookmark's only holder admits an older store](lost-holder-admits-old-store.md)
 - [A migration from a stopped member lost records](migration-from-stopped-member-loses-records.md)
+- [A migration with retention closed the earlier IDs](migration-with-retention-closes-ids.md)
 - [A new audit key made an older store usable](new-audit-key-accepts-old-store.md)
 - [A new audit key made a restored backup usable](new-audit-key-accepts-restored-backup.md)
 - [The ninth replica lacks the bookmark](ninth-replica-lacks-bookmark.md)
@@ -64,6 +65,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A read-only coordinator has old bookmarks of its peers](read-only-coordinator-has-old-bookmarks.md)
 - [A record that a repeat confirmed had no bookmark](record-after-failed-sync-has-no-bookmark.md)
 - [A recovery after a partial snapshot forgot the horizon](recover-after-partial-snapshot-forgets-horizon.md)
+- [A recovered fork returned a second nonce or signature](recovered-fork-returns-second-value.md)
 - [A recovery stored a second value for an expired key](recovery-replays-expired-insert.md)
 - [A recovery trusted witnesses that had never seen the lost IDs](recovery-trusts-witnesses-without-earlier-ids.md)
 - [A refused restore accepted a promotion](refused-restore-accepts-promotion.md)
@@ -73,6 +75,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A reopened store skipped the bookmarks](reopened-store-skips-bookmarks.md)
 - [A repeat waited behind a stalled call, although its session was recorded](repeat-misses-recorded-session.md)
 - [A repeat for a removed tree is rejected](repeat-of-unconfigured-tree-is-rejected.md)
+- [A repeated recovery ignored its options](repeated-recovery-ignores-options.md)
 - [A repeat answered `failed` for a recorded reservation](repeated-reservation-fails-on-follower.md)
 - [A replica without the bookmark admits an older store](replica-without-bookmark-admits-old-store.md)
 - [One replica per child ended the collection](restarted-replica-ends-bookmark-collection.md)
@@ -91,3 +94,4 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [An unknown audit key admits an old store](unknown-audit-key-admits-old-store.md)
 - [An upgrade accepted an older copy of the store](upgrade-accepts-older-copy.md)
 - [A slow upgrade refused an intact store](upgrade-with-retention-refuses-store.md)
+- [A damaged or replaced witness could accept an older copy](witnesses-outlast-their-evidence.md)

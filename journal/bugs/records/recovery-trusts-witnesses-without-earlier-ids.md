@@ -12,9 +12,3 @@ A model that knew only the manual tested `store recover` on real processes. The 
 | `store verify` with the wrong key | It passed with the key that the backup names, so an off-site copy was never checked. | An explicit key is the only one tried. | `test_backup_key_is_not_verified` |
 
 Rejected: giving the witnesses the present time at a store's first start. A wrong clock would then stay in their files for good.
-
-## Open
-
-- `test_migration_with_retention_closes_ids`: the retention clock commits after the backup, and a recovery cannot tell such commits from records. A witness would need the last head that changed a record.
-- `test_witness_change_stops_other_coordinators`: the store lists witnesses by ID, so a coordinator that has not been reloaded cannot reach two new ones. The list would need their addresses,
-  or the change would have to wait for every coordinator.

@@ -10,9 +10,10 @@
 21bc6881: the position exists, a recovery has voided it, or retention has deleted it. The check needs no key, so it does not compare the owner that 972cbe9 recorded.
 It is skipped once the configuration or the store has witnesses, so a repeated command passes.
 
-**Open** A replicated store is not checked: one member may lag, be empty, or have the position only in its log, so a missing position proves nothing. A check needs a quorum,
-and so belongs in the coordinators' first start. The children's bookmarks are not collected, so a copy that was restored with its bookmark file passes too.
+That left two cases. One member of a replicated store may lag, and a copy may be restored with its bookmark file. So a coordinator now repeats the comparison, with linearizable reads, before it gives a
+store of an earlier release its witnesses. Both checks also collect the children's bookmarks, which precede a child's hello. Only each replica's latest count, so no key is needed to discard those of earlier
+deployments. A child that lies can delay the upgrade, but the error names it. `store recover` no longer gives a store its first witnesses, which would have made that copy look complete.
 
-**Cost** A few reads during the upgrade.
+**Cost** A few reads, and up to 3 s for a replica that is down.
 
-**Tests** `stores/test_upgrade_accepts_older_copy.py`, with strict expected failures for both open cases, and `missing_position_passes_only_if_voided_or_deleted_by_retention`.
+**Tests** `stores/test_upgrade_accepts_older_copy.py`, and `missing_position_passes_only_if_voided_or_deleted_by_retention`.

@@ -25,6 +25,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A corrupt last block of values stops the store](corrupt-last-block-stops-store.md)
 - [A corrupt block on the leader hid records on every member](corrupt-leader-block-hides-records.md)
 - [Lookups failed on a full disk](crash-then-full-disk-blocks-lookups.md)
+- [A damaged unique ID stopped purges](damaged-unique-id-stops-purges.md)
 - [A disk stall delayed the election after it had ended](ended-disk-stall-delays-election.md)
 - [Export and backup hung beside a refused store](export-hangs-on-refused-store.md)
 - [A failed background sync stopped purges](failed-background-sync-stops-purge.md)
@@ -33,6 +34,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A full member withholds a committed erasure](full-member-withholds-committed-erasure.md)
 - [A full PostgreSQL disk rejected lookups](full-postgres-disk-rejects-lookups.md)
 - [An idle member misses a failed compaction](idle-member-misses-failed-compaction.md)
+- [A failing incremental backup created a new key](incremental-backup-creates-key.md)
 - [One failed sync stopped a store with a member down](known-26-restart-with-one-member-down.md)
 - [Leadership went to a member with an apply backlog](known-28-successor-with-apply-backlog.md)
 - [A coordinator aborted near the thread limit](known-29-store-open-aborts-at-thread-limit.md)
@@ -42,6 +44,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A partial backup blocks the later ones](partial-backup-blocks-later-backups.md)
 - [A partial backup hid a gap in the log or the manifest](partial-backup-skips-damaged-log.md)
 - [A partial backup does not notice a missing log](partial-backup-skips-missing-log.md)
+- [PostgreSQL kept erased signatures in plaintext](postgres-keeps-erased-signature.md)
 - [A publication stopped retention](publication-stops-retention.md)
 - [A point read of a replaced block crashes the process](read-of-replaced-block-crashes.md)
 - [A coordinator stayed ready without its synchronous standby](ready-without-synchronous-standby.md)
@@ -60,3 +63,4 @@ RocksDB, PostgreSQL, Raft and backups.
 - [An undecided horizon failed all lookups of UUIDv7 IDs](undecided-horizon-blocks-lookups.md)
 - [A full member answers no lookup after the leader's crash](undecided-position-blocks-full-member.md)
 - [A crash during a flush can prevent the backup of a store with a missing table file](unfinished-flush-blocks-partial-backup.md)
+- [Replacing two witnesses stopped the other coordinators](witness-change-stops-other-coordinators.md)

@@ -18,4 +18,4 @@ Linux does not make atomic. An invalid watermark is now read again for 100 ms. N
 
 **Cost**: With more table files than half of `RLIMIT_NOFILE`, a compaction can still fail such a backup, with an I/O error.
 
-**Tests**: `backups_of_a_nearly_full_disk_succeed_during_flushes_and_compactions`.
+**Tests**: `backups_of_a_nearly_full_disk_succeed_during_flushes_and_compactions` and `torn_read_is_repeated_and_lasting_damage_is_reported`.

@@ -12,7 +12,6 @@ import tempfile
 import time
 from pathlib import Path
 
-from support import musig
 from support.api import can_sign, count_answers, get_error_code, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completions
@@ -44,8 +43,8 @@ class ResettingProxy(TcpProxy):
 
 def test_store_error_discards_finished_signature():
     def complete_session(session_id, body):
-        # A session's record has the key `s` + ID, and a value with the output key.
-        proxy.patterns = None if IS_CONTROL else [b"s" + session_id.encode(), output_key]
+        # A session's record has the key `s` + ID, and only its insertion has a write intent.
+        proxy.patterns = None if IS_CONTROL else [b"s" + session_id.encode(), b"\0intent"]
         for _ in range(5):
             answer = send_long_request(
                 cluster, "PUT", f"/v1/counterparty-sessions/{session_id}", body
@@ -66,10 +65,6 @@ def test_store_error_discards_finished_signature():
         start_on_new_store(cluster, [[proxy.port]])
         require(can_sign(cluster, 10), "no signature")
         bodies = create_completions(cluster, 5, timeout_ms=5000)
-        funding_key = bytes.fromhex(
-            cluster.send_request("GET", "/v1/trees/t/funding-key?channel=1")["funding_key"]
-        )
-        output_key = musig.Counterparty.derive_keys(funding_key)[1][1:]
         counts = count_answers(
             [complete_session(f"commitment-{index}", body) for index, body in enumerate(bodies)]
         )

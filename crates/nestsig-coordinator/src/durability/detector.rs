@@ -15,8 +15,8 @@ use nestsig_wire::machine::{Action, Event, Metric, StateMachine};
 
 use super::closure::is_closed;
 use super::history::History;
-use super::intent_log::{IntentLog, Invalidation};
-use super::intents::IntentId;
+use super::intent_log::{IntentLog, SentIntent};
+use super::invalidation::Invalidation;
 use super::operation::{Freshness, PendingResult, is_expired, omit_closed_keys};
 use super::recovery::{RecoveryEnd, begin_recovery, finish_recovery};
 use super::transitions::{Transitions, create_configuration};
@@ -90,12 +90,12 @@ struct Operation<Caller> {
     /// Whether a client may learn its result.
     is_answer: bool,
     /// The intent of each of its runs.
-    intent_ids: Vec<Option<IntentId>>,
+    intents: Vec<Option<SentIntent>>,
 }
 
 impl<Caller> Operation<Caller> {
     fn new(purpose: Purpose<Caller>, operation: StoreOperation, ask_index: RequestIndex) -> Self {
-        Self { purpose, operation, ask_index, is_answer: false, intent_ids: Vec::new() }
+        Self { purpose, operation, ask_index, is_answer: false, intents: Vec::new() }
     }
 }
 
@@ -511,7 +511,7 @@ impl<Caller> RollbackDetector<Caller> {
 
     fn start_operation(&mut self, mut operation: Operation<Caller>) -> StoreEffect {
         let (since, mut closed_indexes) = (self.history.get_since(), Vec::new());
-        let mut intent_id = None;
+        let mut intent = None;
         let request = match &operation.operation {
             StoreOperation::Scan(start_key) => Request::Scan(start_key.clone()),
             StoreOperation::Peek(keys) => Request::Get(keys.clone()),
@@ -523,7 +523,7 @@ impl<Caller> RollbackDetector<Caller> {
             StoreOperation::Write(change) => {
                 let mut open_change;
                 (open_change, closed_indexes) = omit_closed_keys(change, self.get_closure());
-                intent_id = self.intent_log.prepend_intent(&mut open_change);
+                intent = self.intent_log.prepend_intent(&mut open_change);
                 let branch = self.history.get_checkpoint().branch;
                 Request::Write(Write { change: open_change, branch, since: since.clone() })
             }
@@ -542,10 +542,10 @@ impl<Caller> RollbackDetector<Caller> {
         }
         let (id, first_later_reply) = (self.next_effect_id, self.links.get_next_reply_index());
         self.next_effect_id += 1;
-        if intent_id.is_some() || !operation.intent_ids.is_empty() {
-            operation.intent_ids.push(intent_id);
+        if intent.is_some() || !operation.intents.is_empty() {
+            operation.intents.push(intent);
         }
-        let has_intent = intent_id.is_some();
+        let has_intent = intent.is_some();
         self.running.insert(
             id,
             RunningOperation { operation, since, first_later_reply, closed_indexes, has_intent },
@@ -713,12 +713,12 @@ impl<Caller> RollbackDetector<Caller> {
             Step::Release => match waiting.operation.purpose {
                 Purpose::Caller(caller) => {
                     let values = waiting.result.into_values();
-                    let mut intent_ids = waiting.operation.intent_ids;
+                    let mut intents = waiting.operation.intents;
                     // Otherwise an earlier run may have inserted its values into a fork.
                     if !waiting.operation.operation.has_taken_effect(&values) {
-                        intent_ids.drain(..intent_ids.len().saturating_sub(1));
+                        intents.drain(..intents.len().saturating_sub(1));
                     }
-                    self.intent_log.confirm_insertion(intent_ids.into_iter().flatten());
+                    self.intent_log.confirm_insertion(intents.into_iter().flatten());
                     self.finished.push_back((caller, Ok(values)))
                 }
                 Purpose::Check | Purpose::Transition | Purpose::Invalidation(_) => {

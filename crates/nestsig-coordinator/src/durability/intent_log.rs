@@ -1,21 +1,13 @@
-//! Writes, acknowledges and deletes [write intents](super::intents), and invalidates the records of a fork.
-//!
-//! See `journal/store-write-intents.md`.
+//! Writes, acknowledges and deletes [write intents](super::intents). See `journal/store-write-intents.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use nestsig_chain::Closure;
-use nestsig_store::{
-    Change, Entry, Horizon, INTENT_KEY_PREFIX, SCAN_PAGE_KEYS, UNREADABLE_VALUE, Values,
-};
+use nestsig_store::{Change, Horizon, INTENT_KEY_PREFIX, Values};
 
-use super::closure::{is_closed, parse_client_id};
-use super::intents::{
-    Intent, IntentId, ValueHash, encode_intent_key, hash_value, parse_intent_key,
-};
-use super::{EXPIRED_VALUE, StoreOperation};
+use super::StoreOperation;
+use super::closure::parse_client_id;
+use super::intents::{Intent, IntentId, Page, encode_intent_key, hash_value};
 
 /// This many confirmed intents are worth a commit that deletes them.
 const DELETION_BATCH_SIZE: usize = 1024;
@@ -25,28 +17,13 @@ const MAX_CONFIRMED_COUNT: usize = 16 * DELETION_BATCH_SIZE;
 const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 /// While the store changes, it is searched this often for the intents of stopped and idle coordinators.
 const SCAN_INTERVAL: Duration = Duration::from_secs(10);
-/// The most suspect records in one operation.
-const MAX_INVALIDATION_COUNT: usize = 1024;
 
-/// The keys of one scan.
-struct Page {
-    ids: Vec<IntentId>,
-    next_key: Option<Bytes>,
-}
-
-impl Page {
-    fn parse_keys(keys: &Values) -> Self {
-        let last_key = keys.get(SCAN_PAGE_KEYS - 1).and_then(Option::as_ref);
-        Self {
-            ids: keys.iter().flatten().filter_map(|key| parse_intent_key(key)).collect(),
-            next_key: (last_key.filter(|key| key.starts_with(INTENT_KEY_PREFIX)))
-                .map(|key| [key, &[0][..]].concat().into()),
-        }
-    }
-
-    fn create_read(&self) -> StoreOperation {
-        StoreOperation::Read(self.ids.iter().map(encode_intent_key).collect())
-    }
+/// An intent that this coordinator has sent to the store.
+#[derive(Clone, Copy)]
+pub(super) struct SentIntent {
+    id: IntentId,
+    /// What [`IntentLog::acknowledged_count`] reaches once it is confirmed.
+    acknowledged_count: usize,
 }
 
 /// The operation of an [`IntentLog`] that is in progress.
@@ -62,8 +39,10 @@ pub(super) struct IntentLog {
     intent_count: u64,
     /// The confirmed intents that have yet to be deleted.
     confirmed_ids: BTreeSet<IntentId>,
-    /// The confirmed intents that the next one acknowledges.
-    unacknowledged_ids: Vec<IntentId>,
+    /// The confirmed intents that each new one acknowledges, until one of those is confirmed.
+    unacknowledged_ids: VecDeque<IntentId>,
+    /// The number of IDs that have left `unacknowledged_ids`.
+    acknowledged_count: usize,
     /// A deletion only follows an insertion, so an idle or full store gets no write.
     is_deletion_due: bool,
     /// When the last scan began, and the store's commit count at that time.
@@ -77,15 +56,16 @@ impl IntentLog {
             seed,
             intent_count: 0,
             confirmed_ids: BTreeSet::new(),
-            unacknowledged_ids: Vec::new(),
+            unacknowledged_ids: VecDeque::new(),
+            acknowledged_count: 0,
             is_deletion_due: false,
             last_scan: None,
             step: None,
         }
     }
 
-    /// Prepends an intent to `change` if that needs one, and returns its ID.
-    pub(super) fn prepend_intent(&mut self, change: &mut Change) -> Option<IntentId> {
+    /// Prepends an intent to `change` if that needs one.
+    pub(super) fn prepend_intent(&mut self, change: &mut Change) -> Option<SentIntent> {
         let Change::Insert(entries) = change else { return None };
         let listed = entries.iter().filter(|entry| parse_client_id(&entry.key).is_some());
         let records =
@@ -93,22 +73,28 @@ impl IntentLog {
         if records.is_empty() {
             return None;
         }
-        let first_index = self.unacknowledged_ids.len().saturating_sub(MAX_ACKNOWLEDGEMENT_COUNT);
-        let intent =
-            Intent { records, acknowledged_ids: self.unacknowledged_ids.split_off(first_index) };
+        let acknowledged_ids =
+            Vec::from_iter(self.unacknowledged_ids.iter().take(MAX_ACKNOWLEDGEMENT_COUNT).copied());
+        let acknowledged_count = self.acknowledged_count + acknowledged_ids.len();
+        let intent = Intent { records, acknowledged_ids };
         self.intent_count += 1;
         let (id, entry) =
             intent.encode_entry(&[&self.seed[..], &self.intent_count.to_be_bytes()].concat());
         entries.insert(0, entry);
-        Some(id)
+        Some(SentIntent { id, acknowledged_count })
     }
 
     /// Takes the intents of an insertion that a quorum has confirmed.
-    pub(super) fn confirm_insertion(&mut self, ids: impl Iterator<Item = IntentId>) {
-        for id in ids {
+    pub(super) fn confirm_insertion(&mut self, intents: impl Iterator<Item = SentIntent>) {
+        for SentIntent { id, acknowledged_count } in intents {
+            self.remove_unacknowledged(acknowledged_count.saturating_sub(self.acknowledged_count));
             self.confirm_intent(id);
             self.is_deletion_due |= self.confirmed_ids.len() >= DELETION_BATCH_SIZE;
         }
+    }
+
+    fn remove_unacknowledged(&mut self, count: usize) {
+        self.acknowledged_count += self.unacknowledged_ids.drain(..count).len();
     }
 
     fn confirm_intent(&mut self, id: IntentId) {
@@ -130,7 +116,7 @@ impl IntentLog {
             self.step = Some(LogStep::Delete);
             let excess_count =
                 self.unacknowledged_ids.len().saturating_sub(MAX_ACKNOWLEDGEMENT_COUNT);
-            self.unacknowledged_ids.drain(..excess_count);
+            self.remove_unacknowledged(excess_count);
             let keys =
                 std::mem::take(&mut self.confirmed_ids).iter().map(encode_intent_key).collect();
             return Some(StoreOperation::Write(Change::Expire {
@@ -170,91 +156,5 @@ impl IntentLog {
         }?;
         self.step = Some(LogStep::Scan);
         Some(StoreOperation::Scan(next_key))
-    }
-}
-
-/// The operation of an [`Invalidation`] that is in progress.
-enum InvalidationStep {
-    Scan,
-    ReadIntents(Page),
-    ReadRecords(Vec<(Bytes, ValueHash)>),
-    Overwrite,
-}
-
-/// Replaces the closed records of a recovering store that it may never have confirmed with [`EXPIRED_VALUE`].
-/// Another copy may have answered their IDs with other values.
-pub(super) struct Invalidation {
-    closure: Closure,
-    records_by_intent: BTreeMap<IntentId, Vec<(Bytes, ValueHash)>>,
-    acknowledged_ids: BTreeSet<IntentId>,
-    suspects: Vec<(Bytes, ValueHash)>,
-    step: InvalidationStep,
-}
-
-impl Invalidation {
-    /// Returns it with its first operation.
-    pub(super) fn start(closure: Closure) -> (Self, StoreOperation) {
-        let invalidation = Self {
-            closure,
-            records_by_intent: BTreeMap::new(),
-            acknowledged_ids: BTreeSet::new(),
-            suspects: Vec::new(),
-            step: InvalidationStep::Scan,
-        };
-        (invalidation, StoreOperation::Scan(INTENT_KEY_PREFIX.into()))
-    }
-
-    /// Takes the result of its operation, and returns the next one unless it has ended.
-    pub(super) fn finish_operation(&mut self, values: Values) -> Option<StoreOperation> {
-        match std::mem::replace(&mut self.step, InvalidationStep::Overwrite) {
-            InvalidationStep::Scan => {
-                let page = Page::parse_keys(&values);
-                let read = page.create_read();
-                self.step = InvalidationStep::ReadIntents(page);
-                return Some(read);
-            }
-            InvalidationStep::ReadIntents(page) => {
-                for (id, value) in page.ids.into_iter().zip(values) {
-                    let Some(Ok(intent)) = value.map(Intent::decode_value) else { continue };
-                    self.acknowledged_ids.extend(intent.acknowledged_ids);
-                    self.records_by_intent.insert(id, intent.records);
-                }
-                if let Some(next_key) = page.next_key {
-                    self.step = InvalidationStep::Scan;
-                    return Some(StoreOperation::Scan(next_key));
-                }
-                self.select_suspects();
-            }
-            InvalidationStep::ReadRecords(records) => {
-                let entries = Vec::from_iter(records.into_iter().zip(values).filter_map(
-                    |((key, hash), value)| {
-                        value
-                            .is_some_and(|value| {
-                                value == UNREADABLE_VALUE || hash_value(&value) == hash
-                            })
-                            .then(|| Entry::new(key, EXPIRED_VALUE))
-                    },
-                ));
-                if !entries.is_empty() {
-                    tracing::warn!(
-                        record_count = entries.len(),
-                        "discarding the records that this copy may never have confirmed"
-                    );
-                    return Some(StoreOperation::Write(Change::Erase(entries)));
-                }
-            }
-            InvalidationStep::Overwrite => {}
-        }
-        let records =
-            self.suspects.split_off(self.suspects.len().saturating_sub(MAX_INVALIDATION_COUNT));
-        let keys = Vec::from_iter(records.iter().map(|(key, _)| key.clone()));
-        self.step = InvalidationStep::ReadRecords(records);
-        (!keys.is_empty()).then_some(StoreOperation::Read(keys))
-    }
-
-    fn select_suspects(&mut self) {
-        self.records_by_intent.retain(|id, _| !self.acknowledged_ids.contains(id));
-        let records = std::mem::take(&mut self.records_by_intent).into_values().flatten();
-        self.suspects = records.filter(|(key, _)| is_closed(Some(&self.closure), key)).collect();
     }
 }

@@ -7,8 +7,10 @@
 use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_records::records::put_list;
 use nestsig_signer_core::hash::hash_parts;
-use nestsig_store::{Entry, INTENT_KEY_PREFIX, MAX_KEY_BYTES};
+use nestsig_store::{Entry, INTENT_KEY_PREFIX, MAX_KEY_BYTES, SCAN_PAGE_KEYS, Values};
 use nestsig_wire::{DecodeError, Reader, put_bytes};
+
+use super::StoreOperation;
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -27,7 +29,7 @@ pub(super) fn encode_intent_key(id: &IntentId) -> Bytes {
     [INTENT_KEY_PREFIX, id].concat().into()
 }
 
-pub(super) fn parse_intent_key(key: &[u8]) -> Option<IntentId> {
+fn parse_intent_key(key: &[u8]) -> Option<IntentId> {
     key.strip_prefix(INTENT_KEY_PREFIX)?.try_into().ok()
 }
 
@@ -62,5 +64,26 @@ impl Intent {
             }),
             value => Err(DecodeError::UnknownTag { field: "intent format version", value }),
         }
+    }
+}
+
+/// The intents among the keys of one scan.
+pub(super) struct Page {
+    pub(super) ids: Vec<IntentId>,
+    pub(super) next_key: Option<Bytes>,
+}
+
+impl Page {
+    pub(super) fn parse_keys(keys: &Values) -> Self {
+        let last_key = keys.get(SCAN_PAGE_KEYS - 1).and_then(Option::as_ref);
+        Self {
+            ids: keys.iter().flatten().filter_map(|key| parse_intent_key(key)).collect(),
+            next_key: (last_key.filter(|key| key.starts_with(INTENT_KEY_PREFIX)))
+                .map(|key| [key, &[0][..]].concat().into()),
+        }
+    }
+
+    pub(super) fn create_read(&self) -> StoreOperation {
+        StoreOperation::Read(self.ids.iter().map(encode_intent_key).collect())
     }
 }

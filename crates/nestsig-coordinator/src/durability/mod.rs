@@ -18,6 +18,7 @@ pub(crate) mod expiry;
 mod history;
 mod intent_log;
 mod intents;
+mod invalidation;
 mod operation;
 mod recovery;
 mod status;

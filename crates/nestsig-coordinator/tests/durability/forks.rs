@@ -6,6 +6,7 @@ use bytes::Bytes;
 use nestsig_coordinator::{EXPIRED_VALUE, RecoveryOptions};
 use nestsig_records::call::{Call, ErrorCode};
 use nestsig_store::INTENT_KEY_PREFIX;
+use nestsig_store::testing::MemoryStore;
 
 use crate::cluster::{Cluster, create_key};
 use crate::recovery::{declare_repeated_erasures, encode_signed_record, recover_store};
@@ -61,6 +62,11 @@ fn recovered_backup_of_a_fork_discards_only_its_unconfirmed_reservation() {
 fn unconfirmed_insertion_does_not_discard_the_earlier_value_of_its_key() {
     let (cluster, key) = (&mut Cluster::start(1), create_key(1));
     cluster.insert_value(&key, "first").unwrap();
+    // The acknowledgement in this write never reaches the store.
+    let store = std::mem::replace(&mut cluster.store, MemoryStore::new(1));
+    cluster.insert_value(&create_key(4), "fails").unwrap_err();
+    cluster.store = store;
+    cluster.run_for(Duration::from_secs(2));
     cluster.insert_value(&create_key(2), "acknowledges the first").unwrap();
     let copy = cluster.store.clone();
     cluster.insert_value(&create_key(3), "lost").unwrap();

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use nestsig_backup::{
     BackupError, BackupInput, create_backup, create_incremental_backup, restore_partial_backup,
     verify_backups, visit_records,
 };
-use nestsig_store::testing::{RecordWrites, generate_entry};
+use nestsig_store::testing::{RecordWrites, generate_entry, wait_until};
 use nestsig_store::{Consistency, HORIZON_KEY, Horizon, RecordStore, UNREADABLE_VALUE};
 use nestsig_store_rocksdb::rocksdb::{DB, Options};
-use nestsig_store_rocksdb::{Database, RocksConfig};
+use nestsig_store_rocksdb::{RocksConfig, RocksStore};
 use tempfile::tempdir;
 
 use crate::support::{erase_record, get_record, insert_records, open_store, read_files};
@@ -268,12 +269,15 @@ async fn table_of_values_with_a_damaged_unique_id_is_rebuilt_and_purged() {
         assert!(restore_verified_records(directory.path()) == expected);
         fs::write(other_path, other_table).unwrap();
 
-        let (store, erased) = (open_store(directory.path()), generate_entry(15));
+        let config = RocksConfig {
+            erasure_purge_delay: Duration::ZERO,
+            ..RocksConfig::new(directory.path())
+        };
+        let (store, erased) = (RocksStore::open(config).unwrap(), generate_entry(15));
         erase_record(&store, 15).await;
         expected.insert(erased.key, get_record(&store, 15).await.unwrap());
+        wait_until("the file is purged", async || !path.exists()).await;
         drop(store);
-        Database::open(&RocksConfig::new(directory.path()), &[]).unwrap().purge().unwrap();
-        assert!(!path.exists());
         assert!(export_records(directory.path()).0 == expected);
     }
 }

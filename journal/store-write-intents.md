@@ -1,0 +1,43 @@
+# Write intents
+
+## Problem
+
+A coordinator commits before it learns that its store is a fork. If that copy is then recovered, an ID that the other copy has answered has a second record: a second
+reserved nonce at once, and a second signature once `repeated_erasures` is set. Three of 2,200 [simulated seeds](store-witness-simulation.md) showed it.
+A recovery must find the records that followed the fork, so it needs the point of the fork, and the records of each commit after it.
+
+## Options
+
+All but the last were rejected by reasoning, and not built.
+
+| Option | Result |
+|---|---|
+| Ask the witnesses before each write, or require the last checkpoint in it | Two running copies both pass, and both commit. |
+| A refused coordinator undoes its writes | It may crash first. |
+| Withhold every closed record of a copy that may be a fork | That includes every old disk snapshot, and ends every open channel. |
+| A record holds the commit count that its writer has seen | That is a lower bound. A delayed write lands arbitrarily later. |
+| A link lists its keys | Exact, but it changes three stores, Raft's snapshots and the backups, and still needs evidence of confirmation. |
+| A commit of its own deletes a marker after each confirmation | Twice the commits, or with a timer a second of confirmed records at risk. An idle store would write. |
+| **Each insertion carries an intent, and acknowledges earlier ones** | Chosen. No store knows of it, and the simulator runs it. |
+
+## Design
+
+- An insertion of sessions or reservations starts with one system record: each key with 8 bytes of its value's hash, and the IDs of the intents that were confirmed since.
+  The hash keeps an insertion that lost to an earlier value from discarding that value. Each run of a repeated write has its own intent, since it may have met another store.
+- A coordinator deletes confirmed intents 1,024 at a time, and only after an insertion. At its start, and every 10 s while the store changes, it reads the intents of others, and acknowledges them too.
+- A lossy recovery overwrites the closed records of unacknowledged intents with the empty value, which answers `expired`. A deletion would reopen the ID if a repeated command then found no loss.
+- It skips that if the copy's last state is known to be confirmed. A backup records this if a quorum holds exactly its state, and a witness keeps the fingerprints of its last 65,536 confirmed checkpoints. It saves 64.
+
+## What no design can avoid
+
+Take a copy just after a commit. It is the same, byte for byte, whether the original confirms that commit or a competing one. So only the witnesses can tell, and to answer for each of N past commits
+they need space that grows with N. With bounded witnesses, an old enough copy must give up its last commits or risk a second answer. It gives them up, as part of the loss that the operator accepts.
+
+## Cost
+
+One more entry per insertion, of about 50 bytes per record with a UUID, and one commit per 1,024 insertions. It is inline in RocksDB, since the deletion of a separate value would make a purge rewrite its file.
+Raft commits the first part of a split write before the others, and a batch has at most 1,022 requests so that it is rarely split. The effect on the rate was not measured.
+
+## Tests
+
+`durability/forks.rs` and `test_recovered_fork_returns_second_value`. Both checkers of the simulator have lost their excuses for this bug, and it finds a recovery that sees no intents. 6,200 seeds of `store_history` pass.
