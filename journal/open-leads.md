@@ -28,5 +28,4 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Reservations | A coordinator that stops between its decision and its claim leaves a later refusal as `outcome_unknown` until the nonce is released. |
 | Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. A peer waits once for each late claim of a stopped coordinator. |
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
-| Stores | If a clone repeats a write that loses a race on the original store, and the original's coordinator then moves to the clone's store, its next write can acknowledge that [intent](store-write-intents.md) there. |
 | Stores | A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |

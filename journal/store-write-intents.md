@@ -33,6 +33,12 @@ All but the last were rejected by reasoning, and not built.
 Take a copy just after a commit. It is the same, byte for byte, whether the original confirms that commit or a competing one. So only the witnesses can tell, and to answer for each of N past commits
 they need space that grows with N. With bounded witnesses, an old enough copy must give up its last commits or risk a second answer. It gives them up, as part of the loss that the operator accepts.
 
+## Open
+
+A clone repeats an intent byte for byte. If its insertion takes effect on the clone's store and loses on the original, the original's coordinator confirms that intent. Should it then move to the clone's store
+unnoticed, its next write acknowledges or deletes the intent there. No seed has reached this; `intent_that_a_clone_has_repeated_is_not_acknowledged_on_its_store` is the expected failure.
+Listing the losing records again would cover the acknowledgement, but not the deletion. The fix is in the stores: a write must change nothing unless the store has the links of its `since`.
+
 ## Cost
 
 One more entry per insertion, of about 50 bytes per record with a UUID, and one commit per 1,024 insertions. It is inline in RocksDB, since the deletion of a separate value would make a purge rewrite its file.

@@ -25,6 +25,8 @@ pub(crate) struct Cluster {
     pub(crate) store: MemoryStore,
     /// If present, it answers the reads that no witness checks.
     pub(crate) stale_store: Option<MemoryStore>,
+    /// If present, it gets every request too, as from a clone of the coordinator.
+    pub(crate) cloned_store: Option<MemoryStore>,
     /// The witnesses whose frames are lost.
     pub(crate) silent_indexes: BTreeSet<u8>,
     pub(crate) witness_request_count: usize,
@@ -75,6 +77,7 @@ impl Cluster {
             config,
             store: MemoryStore::new(stream_count),
             stale_store: None,
+            cloned_store: None,
             silent_indexes: BTreeSet::new(),
             witness_request_count: 0,
             witnesses: BTreeMap::new(),
@@ -200,6 +203,7 @@ impl Cluster {
         match action {
             Action::RunJob(job) => job(self.now)(&mut self.coordinator, self.now),
             Action::Effect(StoreEffect { id, request }) => {
+                self.cloned_store.iter_mut().for_each(|store| _ = store.run_request(&request));
                 let stale_store =
                     self.stale_store.as_mut().filter(|_| matches!(request, StoreRequest::Get(_)));
                 let result = stale_store.unwrap_or(&mut self.store).run_request(&request);

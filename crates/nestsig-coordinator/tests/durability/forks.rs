@@ -102,3 +102,18 @@ fn intents_are_deleted_across_restarts_but_not_by_an_idle_coordinator() {
     cluster.run_for(Duration::from_secs(25));
     assert_eq!(*cluster.store.get_records(), records);
 }
+
+/// See `journal/store-write-intents.md`.
+#[test]
+#[should_panic(expected = "a second value")]
+fn intent_that_a_clone_has_repeated_is_not_acknowledged_on_its_store() {
+    let (cluster, key) = (&mut Cluster::start(1), create_key(1));
+    let copy = cluster.store.clone();
+    cluster.insert_value(&key, "first").unwrap();
+    cluster.cloned_store = Some(copy);
+    assert_eq!(cluster.insert_value(&key, "second"), Ok("first".into()));
+    cluster.store = cluster.cloned_store.take().unwrap();
+    cluster.insert_value(&create_key(2), "acknowledges the second").unwrap_err();
+    recover_store(cluster, RecoveryOptions::default());
+    assert_ne!(cluster.read_value(&key), Ok(Some("second".into())), "a second value");
+}
