@@ -22,11 +22,6 @@ pub(crate) fn read_required_horizon(rocksdb: &DB) -> Result<Horizon, StoreError>
     Ok(Horizon::decode(rocksdb.get(REQUIRED_HORIZON_KEY)?.as_deref()))
 }
 
-/// The deletion of a separate value causes a purge, which no system record needs.
-fn is_new_value_inline(key: &[u8], value: &[u8]) -> bool {
-    value.len() < MIN_SEPARATE_VALUE_BYTES || is_system_key(key)
-}
-
 /// Record changes that commit atomically. Each call sees the effects of earlier calls.
 ///
 /// The caller stages the link of its changes. The returned values are provisional until [`Self::commit`] succeeds. After a failed call the
@@ -68,7 +63,7 @@ impl<'engine> RecordBatch<'engine> {
                 Some(current) => Some(current.value),
                 None if self.update.horizon.refuses_key(&entry.key) => None,
                 None => {
-                    self.put_record(entry.clone(), is_new_value_inline(&entry.key, &entry.value))?;
+                    self.add_record(entry.clone())?;
                     Some(entry.value.clone())
                 }
             });
@@ -111,12 +106,21 @@ impl<'engine> RecordBatch<'engine> {
     /// Stages an unconditional write, for a snapshot or a restore, and schedules the purge of a
     /// value that it replaces.
     pub fn overwrite(&mut self, key: Bytes, value: Bytes) -> Result<(), StoreError> {
-        let is_inline = match self.read_value(&key)? {
-            Some(current) if current.value == value => return Ok(()),
-            Some(current) => self.discard_value(&key, &current).map(|()| true)?,
-            None => is_new_value_inline(&key, &value),
-        };
-        self.put_record(Entry { key, value }, is_inline)
+        match self.read_value(&key)? {
+            Some(current) if current.value == value => Ok(()),
+            Some(current) => {
+                self.discard_value(&key, &current)?;
+                self.put_record(Entry { key, value }, true)
+            }
+            None => self.add_record(Entry { key, value }),
+        }
+    }
+
+    /// Like [`Self::overwrite`] without its lookup. The caller must know that the key has no record.
+    pub fn add_record(&mut self, entry: Entry) -> Result<(), StoreError> {
+        // The deletion of a separate value causes a purge, which no system record needs.
+        let is_inline = entry.value.len() < MIN_SEPARATE_VALUE_BYTES || is_system_key(&entry.key);
+        self.put_record(entry, is_inline)
     }
 
     /// Stages the deletion of records. Only the horizon stops their keys from being inserted again.

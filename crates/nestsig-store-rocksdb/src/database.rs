@@ -19,6 +19,7 @@ use crate::engine::OpenMode;
 use crate::maintenance::PeriodicTask;
 use crate::purge::run_due_purge;
 use crate::small_tables::merge_small_tables;
+use crate::unsynced_log::LogSyncTask;
 use crate::{Engine, OpenError, RECORDS_COLUMN_FAMILY, RocksConfig, damaged_keys};
 
 const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,6 +47,7 @@ const PRELOAD_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Database {
     engine: Arc<Engine>,
     tasks: Vec<PeriodicTask>,
+    log_sync_task: Option<LogSyncTask>,
     disk_read_permits: Arc<Semaphore>,
 }
 
@@ -87,15 +89,16 @@ impl Database {
         mode: OpenMode,
     ) -> Result<Self, OpenError> {
         let engine = Arc::new(Engine::open(config, extra_column_families, mode)?);
-        let tasks = if mode == OpenMode::ReadOnly {
-            Vec::new()
+        let (tasks, log_sync_task) = if mode == OpenMode::ReadOnly {
+            (Vec::new(), None)
         } else {
             preload_table_files(&engine);
-            spawn_tasks(&engine, config)
+            (spawn_tasks(&engine, config))
+                .and_then(|tasks| Ok((tasks, Some(LogSyncTask::spawn(&engine)?))))
                 .map_err(|error| OpenError::from_io(&config.directory, error))?
         };
         let disk_read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_DISK_READS));
-        Ok(Self { engine, tasks, disk_read_permits })
+        Ok(Self { engine, tasks, log_sync_task, disk_read_permits })
     }
 }
 
@@ -123,7 +126,7 @@ fn spawn_tasks(engine: &Arc<Engine>, config: &RocksConfig) -> io::Result<Vec<Per
     let mut tasks = vec![
         PeriodicTask::spawn("store-watermark", WATERMARK_SYNC_INTERVAL, {
             let engine = Arc::clone(engine);
-            move || engine.watermark.sync()
+            move || engine.sync_watermark()
         })?,
         PeriodicTask::spawn("store-purge", POLL_INTERVAL, {
             let (engine, delay) = (Arc::clone(engine), config.erasure_purge_delay);
@@ -188,6 +191,7 @@ impl Drop for Database {
         // An interrupted purge restarts at the next open.
         self.engine.is_closing.store(true, Ordering::SeqCst);
         self.engine.as_raw().cancel_all_background_work(false);
+        self.log_sync_task.take();
         self.tasks.clear();
         if let Err(error) = self.engine.watermark.sync() {
             tracing::warn!(%error, "cannot sync the watermark file of the record store");

@@ -81,6 +81,23 @@ pub fn lock_directory(directory: &Path) -> Result<File, OpenError> {
     }
 }
 
+/// The result of [`lock_directory`], for a process that may fork.
+pub struct DirectoryLock(File);
+
+impl DirectoryLock {
+    /// Performs [`lock_directory`].
+    pub fn acquire(directory: &Path) -> Result<Self, OpenError> {
+        lock_directory(directory).map(Self)
+    }
+}
+
+impl Drop for DirectoryLock {
+    /// Closing the file would keep the lock while a forked child still shares the descriptor.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 /// Returns the paths in `directory` that end in `extension`.
 pub(crate) fn list_files(directory: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
     let mut paths: Vec<_> =

@@ -1,6 +1,5 @@
 //! An open RocksDB instance: verified recovery, reads and writes.
 
-use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::OnceLock;
@@ -22,7 +21,7 @@ use crate::corrupt_index::replace_corrupt_indexes;
 use crate::damaged_tables::{list_damaged_tables, mark_damaged_table};
 use crate::deleted_files::{NewestLog, check_all_files, check_commit_files};
 use crate::directory::{
-    check_no_incomplete_restore, create_directory, lock_directory, remove_leftovers,
+    DirectoryLock, check_no_incomplete_restore, create_directory, remove_leftovers,
 };
 use crate::layout::{
     LocatedValue, RecordIterator, VALUES_COLUMN_FAMILY, decode_pointer, get_column_family,
@@ -35,6 +34,7 @@ use crate::recovery::{
     list_column_families, open_read_only, truncate_invalid_tails, verify_first_blocks,
 };
 use crate::threads::prepare_threads;
+use crate::unsynced_log::UnsyncedLog;
 use crate::watermark::{
     WATERMARK_FILE_NAME, Watermark, contains_created_store, contains_store, read_watermark,
 };
@@ -77,6 +77,7 @@ pub struct Engine {
     /// Whether the latest check of those tables and of the saved blocks has found a problem.
     pub(crate) has_damage: AtomicBool,
     pub(crate) newest_log: NewestLog,
+    pub(crate) unsynced_log: UnsyncedLog,
     pub(crate) absent_keys: AbsentKeys,
     pub(crate) column_family_names: Vec<String>,
     pub(crate) watermark: Watermark,
@@ -90,15 +91,6 @@ pub struct Engine {
     pub(crate) is_closing: AtomicBool,
     /// Declared last, so that it is released after RocksDB has closed its files.
     _directory_lock: DirectoryLock,
-}
-
-struct DirectoryLock(File);
-
-impl Drop for DirectoryLock {
-    /// Closing the file would keep the lock while a forked child still shares the descriptor.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
 }
 
 impl Engine {
@@ -117,7 +109,7 @@ impl Engine {
         } else if !contains_created_store(directory)? {
             return Err(OpenError::Missing { directory: directory.into() });
         }
-        let directory_lock = lock_directory(directory)?;
+        let directory_lock = DirectoryLock::acquire(directory)?;
         let column_family_names: Vec<String> = [
             METADATA_COLUMN_FAMILY,
             RECORDS_COLUMN_FAMILY,
@@ -136,6 +128,7 @@ impl Engine {
             damaged_tables: list_damaged_tables(&rocksdb, directory).map_err(convert_error)?.into(),
             has_damage: AtomicBool::new(false),
             newest_log: NewestLog::default(),
+            unsynced_log: UnsyncedLog::default(),
             absent_keys: AbsentKeys::new(),
             column_family_names,
             watermark: Watermark::open(&rocksdb, directory).map_err(convert_io_error)?,
@@ -147,7 +140,7 @@ impl Engine {
             chain_state: ChainState::default(),
             is_closing: AtomicBool::new(false),
             rocksdb,
-            _directory_lock: DirectoryLock(directory_lock),
+            _directory_lock: directory_lock,
         };
         engine.finish_opening(mode).map_err(|error| OpenError::from_store(directory, error))?;
         Ok(engine)
@@ -314,7 +307,11 @@ impl Engine {
                         check_commit_files(self).map_err(|error| self.save_memtables(&error))
                     })
                 }
-                Durability::Buffered => self.rocksdb.write(batch).map_err(Into::into),
+                Durability::Buffered => {
+                    let byte_count = batch.size_in_bytes();
+                    (self.rocksdb.write(batch).map_err(Into::into))
+                        .map(|()| self.unsynced_log.add_bytes(byte_count))
+                }
                 Durability::Unlogged => self.rocksdb.write_without_wal(batch).map_err(Into::into),
             };
             result.inspect_err(|error| self.stop_writes(error))
@@ -396,10 +393,24 @@ impl Engine {
         let handles: Vec<_> =
             names.map(|name| self.get_column_family(name)).collect::<Result<_, _>>()?;
         // The flush deletes the log, whose commit numbers make up for an outdated watermark.
-        self.watermark.sync().map_err(|error| {
-            StoreError::Unavailable(format!("cannot sync file {WATERMARK_FILE_NAME}: {error}"))
-        })?;
+        self.sync_watermark()?;
         Ok(self.rocksdb.flush_cfs_opt(&handles, &FlushOptions::default())?)
+    }
+
+    /// Syncs the watermark file if it has changed. A failure stops writes.
+    pub(crate) fn sync_watermark(&self) -> Result<(), StoreError> {
+        let convert_error = |error| {
+            StoreError::Unavailable(format!("cannot sync file {WATERMARK_FILE_NAME}: {error}"))
+        };
+        self.watermark.sync().map_err(convert_error).inspect_err(|error| self.stop_writes(error))
+    }
+
+    /// Syncs the write-ahead log while [`Durability::Buffered`] writes continue. A failure stops writes.
+    pub(crate) fn sync_log(&self) -> Result<(), StoreError> {
+        self.rocksdb
+            .flush_wal(true)
+            .map_err(Into::into)
+            .inspect_err(|error| self.stop_writes(error))
     }
 }
 

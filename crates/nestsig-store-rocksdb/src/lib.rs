@@ -30,6 +30,7 @@ mod small_tables;
 mod store;
 mod table_identity;
 mod threads;
+mod unsynced_log;
 mod view_database;
 pub mod watermark;
 mod write_counter;
@@ -41,6 +42,7 @@ pub use database::{Database, prefetch_records, read_records, read_snapshot, scan
 pub use directory::{has_space_for_recovery, measure_disk_usage};
 pub use engine::{Durability, Engine};
 pub use layout::RECORDS_COLUMN_FAMILY;
+pub use maintenance::PeriodicTask;
 pub use open_error::OpenError;
 pub use options::RocksConfig;
 pub use rocksdb;

@@ -11,13 +11,14 @@ use std::time::Duration;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A thread that runs one function at an interval. Dropping it stops and joins the thread.
-pub(crate) struct PeriodicTask {
+pub struct PeriodicTask {
     /// The thread stops when the sender is dropped.
     running_thread: Option<(mpsc::Sender<Infallible>, JoinHandle<()>)>,
 }
 
 impl PeriodicTask {
-    pub(crate) fn spawn<E: Display>(
+    /// Starts the thread `name`, which waits for `interval` before each call of `run_task`.
+    pub fn spawn<E: Display>(
         name: &'static str,
         interval: Duration,
         mut run_task: impl FnMut() -> Result<(), E> + Send + 'static,

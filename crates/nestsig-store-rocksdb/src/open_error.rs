@@ -51,7 +51,8 @@ pub enum OpenError {
 }
 
 impl OpenError {
-    pub(crate) fn from_io(directory: &Path, error: io::Error) -> Self {
+    /// Creates [`Self::Io`].
+    pub fn from_io(directory: &Path, error: io::Error) -> Self {
         Self::Io { directory: directory.into(), error }
     }
 

@@ -183,6 +183,11 @@ impl LogDatabase for MemoryDisk {
                 }
             }
         }
+        // Segment files cannot store a gap.
+        let first_index = summary.purged.map_or(0, |log_id| log_id.index + 1);
+        let indexes = log.keys().next().zip(log.keys().next_back());
+        let expected_indexes = (first_index, first_index + log.len() as u64);
+        assert!(indexes.is_none_or(|(first, last)| (*first, last + 1) == expected_indexes));
         Ok(())
     }
 }
@@ -264,6 +269,10 @@ impl RecordDatabase for MemoryDisk {
                 Change::PruneLinks(first_kept) => image.chain.prune_links(first_kept),
                 Change::ReplaceChain(chain) => image.chain = Chain::clone(chain),
                 Change::Overwrite(entry) => image.set_record(&entry.key, Some(entry.value.clone())),
+                Change::Add(entry) => {
+                    assert!(!image.records.contains_key(&entry.key));
+                    image.set_record(&entry.key, Some(entry.value.clone()));
+                }
                 Change::Delete(key) => image.set_record(key, None),
                 Change::SaveMetadata(key, value) => drop(image.metadata.insert(key, value.clone())),
                 // The simulation has no embedded store and no recovery.

@@ -1,7 +1,4 @@
-//! The interface of a member's two databases: RocksDB, or memory in the simulation.
-//!
-//! RocksDB serializes the writes of a database. With a single one, applying a committed entry
-//! would wait for the sync of the next log entry, and a commit would cost two syncs.
+//! The interface of a member's two databases: files, or memory in the simulation.
 //!
 //! Methods that are not `async` may block.
 
@@ -13,8 +10,9 @@ use bytes::Bytes;
 use nestsig_chain::{Chain, Heads, Link};
 use nestsig_store::{Entry, Horizon};
 use nestsig_store_rocksdb::Durability;
-use serde::Serialize;
+use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 use crate::types::{Command, LogEntry, LogId, StoreSnapshot, Values, Vote, decode, encode};
@@ -44,14 +42,21 @@ pub(crate) enum Mutation {
     Purge(LogId),
 }
 
-/// The positions that describe a log.
-#[derive(Clone, Copy, Default)]
+/// The positions that describe a log. Its encoding is a stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LogSummary {
     pub(crate) vote: Option<Vote>,
     pub(crate) purged: Option<LogId>,
     /// A lower bound.
     pub(crate) committed: Option<LogId>,
     pub(crate) last: Option<LogId>,
+}
+
+impl LogSummary {
+    /// Returns the index of the next entry.
+    pub(crate) fn get_end_index(&self) -> u64 {
+        self.last.next_index()
+    }
 }
 
 pub(crate) trait LogDatabase: Send + Sync {
@@ -65,7 +70,7 @@ pub(crate) trait LogDatabase: Send + Sync {
         Ok(())
     }
 
-    /// Applies `mutations` atomically, in order, with one sync.
+    /// Applies `mutations` atomically, in order, with one sync. They must leave no gap in the log.
     fn write_mutations(&self, mutations: &[Mutation]) -> Result<()>;
 }
 
@@ -78,6 +83,8 @@ pub(crate) enum Change<'a> {
     PruneLinks(&'a Heads),
     ReplaceChain(&'a Chain),
     Overwrite(&'a Entry),
+    /// Like [`Self::Overwrite`], for a key that has no record.
+    Add(&'a Entry),
     Delete(&'a Bytes),
     /// Precedes deletions that the stored horizon does not cover yet.
     RequireHorizon(Horizon),

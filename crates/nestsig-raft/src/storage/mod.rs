@@ -7,6 +7,7 @@ pub(crate) mod initialize;
 pub(crate) mod log;
 mod prefetch;
 mod rocks;
+mod segment_log;
 pub(crate) mod snapshot;
 pub(crate) mod state_machine;
 

@@ -123,14 +123,14 @@ impl SnapshotMerge {
             let mut changes = Vec::new();
             for held in held_page.iter().filter(is_merged) {
                 while let Some(entry) = received.next_if(|entry| entry.key < held.key) {
-                    changes.push(Change::Overwrite(entry));
+                    changes.push(Change::Add(entry));
                 }
                 let entry = received.next_if(|entry| entry.key == held.key);
                 changes.extend(self.reconcile_record(held, entry)?);
             }
             let next_key = compute_next_key(&held_page);
             while let Some(entry) = received.next_if(|_| next_key.is_none()) {
-                changes.push(Change::Overwrite(entry));
+                changes.push(Change::Add(entry));
             }
             if !changes.is_empty() {
                 database.write_changes(&changes, Durability::Buffered)?;
