@@ -14,10 +14,15 @@ from cluster import ROOT, Cluster, Json
 LARGE = (ROOT / "topologies/large.toml").read_text()
 REPLICATED = "--signer-replicas 2 --group-replicas 2 --coordinators 3"
 PEAK_RATE = 4000
+# A store flushes about every 175,000 sessions, and a shorter run may meet no flush.
+MIN_SESSION_COUNT = 500_000
+MIN_DURATION_S = 20
+MAX_DURATION_S = 60
 OPTION_HELP = {
     "rate": "sessions/s of tail-*, round-trips, audit-log, failover and *overload",
     "link_delay_ms": "round trip of each link in tail-* and round-trips",
-    "duration_s": "length of a run, unless its scenario needs a fixed one",
+    "duration_s": "length of a run, unless its scenario needs a fixed one; 0 takes 20 to 60 s, "
+    "enough for 500,000 sessions",
     "repeat_count": "runs of each condition in tail-*, round-trips and audit-log",
     "first_search_rate": "sessions/s at which *held-rate* and saturation start",
 }
@@ -29,9 +34,14 @@ class Settings:
 
     rate: int = 500
     link_delay_ms: int = 10
-    duration_s: int = 10
+    duration_s: int = 0
     repeat_count: int = 3
     first_search_rate: int = PEAK_RATE
+
+    def get_duration_s(self, rate: int) -> int:
+        """Returns the length of a run at `rate`."""
+        needed_s = math.ceil(MIN_SESSION_COUNT / rate)
+        return self.duration_s or min(max(needed_s, MIN_DURATION_S), MAX_DURATION_S)
 
     def add_arguments(self, parser: argparse.ArgumentParser) -> None:
         """Adds one option per field to `parser`."""
@@ -74,7 +84,7 @@ def measure_load(
     disturb: Callable[[], None] | None = None,
 ) -> Json:
     """Warms `cluster` up for 2 s, then prints and returns one run during which `disturb` runs."""
-    duration_s = duration_s or SETTINGS.duration_s
+    duration_s = duration_s or SETTINGS.get_duration_s(rate)
     cluster.run_bench(rate, 2, f"{options} --peer-signers 0")
     initial_steal_ticks, initial_ticks = read_cpu_ticks()
     with ThreadPoolExecutor() as executor:

@@ -24,6 +24,7 @@ from audit import run_audit_log
 from cluster import ROOT, Cluster, Json, fetch_page, start_cluster
 from measurement import (
     LARGE,
+    MAX_DURATION_S,
     PEAK_RATE,
     REPLICATED,
     SETTINGS,
@@ -129,8 +130,9 @@ def run_failover() -> None:
 def run_overload() -> None:
     """`--rate` on top of the peak load, then the peak load alone."""
     with start_cluster(LARGE) as cluster, ThreadPoolExecutor() as executor:
-        steady = executor.submit(cluster.run_bench, PEAK_RATE, SETTINGS.duration_s + 5)
-        flood = cluster.run_bench(SETTINGS.rate, SETTINGS.duration_s)
+        duration_s = SETTINGS.get_duration_s(SETTINGS.rate)
+        steady = executor.submit(cluster.run_bench, PEAK_RATE, duration_s + 5)
+        flood = cluster.run_bench(SETTINGS.rate, duration_s)
         pairs = zip(flood["seconds"], steady.result()["seconds"], strict=False)
         print(
             "signed on time by second:",
@@ -163,6 +165,16 @@ def run_transports() -> None:
         measure_load("HTTP", cluster, options="--transport http")
 
 
+def run_store_rate() -> None:
+    """100,000 sessions/s on the smallest tree, where the replicated store sets the tail."""
+    for label, options in (("UUIDv7", ""), ("random IDs", "--random-ids")):
+        with start_cluster(
+            format_topology(["a", "b"], {}, {"t": ["a", "b"]}), REPLICATED
+        ) as cluster:
+            duration_s = SETTINGS.duration_s or MAX_DURATION_S
+            print_seconds(measure_load(label, cluster, 100_000, options, duration_s))
+
+
 def run_after_idle() -> None:
     """The first seconds of the peak load, without a warm-up, on a cluster that was idle."""
     with start_cluster(LARGE) as cluster:
@@ -183,6 +195,7 @@ SCENARIOS = {
         run_overload,
         run_trees,
         run_transports,
+        run_store_rate,
         run_after_idle,
         run_audit_log,
         *held_rate.SCENARIOS,

@@ -56,7 +56,8 @@ def pause_signers(cluster: Cluster, duration_s: int) -> None:
 def pause_signers_during_load(cluster: Cluster) -> Iterator[None]:
     """Runs `pause_signers` for the length of one measurement."""
     with ThreadPoolExecutor() as executor:
-        pauses = executor.submit(pause_signers, cluster, SETTINGS.duration_s + 2 * WARM_UP_S)
+        duration_s = SETTINGS.get_duration_s(SETTINGS.rate) + 2 * WARM_UP_S
+        pauses = executor.submit(pause_signers, cluster, duration_s)
         yield
         pauses.result()
 

@@ -1,7 +1,6 @@
 //! Open-loop load with the access pattern of a coordinator: a local read, then an insert.
 
 use std::fmt;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::{configure_store, generate_entry, read_full_snapshot};
-use crate::{Change, Consistency, RecordStore, Write};
+use crate::retention::get_unix_time_ms;
+use crate::{Change, Consistency, Entry, RecordStore, Write};
 
 /// A record that is not durable this long after its intended send time counts as failed.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,6 +28,9 @@ pub struct BenchmarkOptions {
     /// Records in one call.
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u64).range(1..))]
     pub batch_size: u64,
+    /// Use the ascending keys of sessions with UUIDv7 IDs instead of random ones.
+    #[arg(long)]
+    pub uuid_v7: bool,
     /// Duration of the load.
     #[arg(long, default_value_t = 20)]
     pub duration_s: u64,
@@ -114,7 +117,7 @@ struct BatchResult {
     completion_time: Option<Instant>,
 }
 
-/// Sends batches of new random-key records at Poisson times, and verifies every result.
+/// Sends batches of new records at Poisson times, and verifies every result.
 ///
 /// # Panics
 ///
@@ -187,14 +190,15 @@ fn send_batches(
     let end_time = intended_send_time + Duration::from_secs(options.duration_s);
     while intended_send_time < end_time {
         std::thread::sleep(intended_send_time - Instant::now());
-        let indexes = next_index..next_index + options.batch_size;
+        let (indexes, has_uuid_v7) = (next_index..next_index + options.batch_size, options.uuid_v7);
         next_index = indexes.end;
         let (store, heads, result_sender) =
             (Arc::clone(store), Arc::clone(heads), result_sender.clone());
         tokio::spawn(async move {
             let deadline = (intended_send_time + TIMEOUT).into();
-            let result =
-                tokio::time::timeout_at(deadline, write_batch(&*store, &heads, indexes)).await;
+            let entries = indexes.map(if has_uuid_v7 { generate_session } else { generate_entry });
+            let write = write_batch(&*store, &heads, entries.collect());
+            let result = tokio::time::timeout_at(deadline, write).await;
             let completion_time = matches!(result, Ok(Ok(()))).then(Instant::now);
             let _ = result_sender.send(BatchResult { intended_send_time, completion_time });
         });
@@ -204,13 +208,17 @@ fn send_batches(
     next_index - first_index
 }
 
+fn generate_session(index: u64) -> Entry {
+    let id = uuid::Builder::from_unix_timestamp_millis(get_unix_time_ms(), &rand::random());
+    Entry::new(format!("s{}", id.as_uuid()), generate_entry(index).value)
+}
+
 /// `heads` are those of a recent snapshot.
 async fn write_batch(
     store: &dyn RecordStore,
     heads: &Mutex<Heads>,
-    indexes: Range<u64>,
+    entries: Vec<Entry>,
 ) -> Result<(), crate::StoreError> {
-    let entries: Vec<_> = indexes.map(generate_entry).collect();
     let keys = entries.iter().map(|entry| entry.key.clone()).collect();
     assert_eq!(store.get(keys, Consistency::Local).await?, vec![None; entries.len()]);
     let expected_values: Vec<_> = entries.iter().map(|entry| Some(entry.value.clone())).collect();
