@@ -78,6 +78,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [store-chain-postgres](store-chain-postgres.md) | The hash chain, failover and membership on PostgreSQL |
 | [replicated-store](replicated-store.md) | The store on Raft |
 | [store-growth](store-growth.md) | Latency and memory with 100 million records |
+| [store-stalls](store-stalls.md) | Why flushes stalled commits, the Raft log in segment files, and when to shard |
 | [rejoin-guard](rejoin-guard.md) | Members that return with an old or empty disk |
 | [store-bookmarks](store-bookmarks.md) | Evidence that a store is complete and current |
 | [store-answer-after-bookmark](store-answer-after-bookmark.md) | Answering only after evidence exists outside the store |

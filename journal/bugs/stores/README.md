@@ -30,6 +30,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [Export and backup hung beside a refused store](export-hangs-on-refused-store.md)
 - [A failed background sync stopped purges](failed-background-sync-stops-purge.md)
 - [The file limit failed a read of a nearly full store](file-limit-fails-read-of-full-store.md)
+- [Each flush stalled the replicated store](flush-stalls-commits.md)
 - [A full member blocked a healthy majority](full-member-blocks-healthy-majority.md)
 - [A full member withholds a committed erasure](full-member-withholds-committed-erasure.md)
 - [A full PostgreSQL disk rejected lookups](full-postgres-disk-rejects-lookups.md)
