@@ -4,7 +4,6 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
-use nestsig_records::decision::DecisionRecord;
 use nestsig_records::records::{
     CompletionRecord, ConsumptionRecord, ReservationRecord, SessionRecord, StoredRecord,
     decode_record, encode_record,
@@ -21,5 +20,4 @@ fuzz_target!(|value: &[u8]| {
     check_round_trip::<CompletionRecord>(value);
     check_round_trip::<ReservationRecord>(value);
     check_round_trip::<ConsumptionRecord>(value);
-    check_round_trip::<DecisionRecord>(value);
 });

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use nestsig_musig::PublicKey;
+use nestsig_musig::{KeySelector, PublicKey};
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_wire::outbox::Outbox;
 use nestsig_wire::report::{Reason, open_report};
@@ -67,6 +67,13 @@ pub const COUNTERPARTY_CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         Capabilities::CHECKS,
         list_checks! {
             "answers a Check without consuming the nonce" => check_reservation_checks,
+        },
+    ),
+    (
+        Capabilities::BINDING,
+        list_checks! {
+            "answers a Check and a Trace for a nonce that a request can bind" => check_reservation_checks,
+            "repeats the reply of a reserved nonce only for an identical request" => check_binding,
         },
     ),
 ];
@@ -225,13 +232,9 @@ async fn check_reservation_checks(device: &Device) -> Result<()> {
     let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
     let nonce = link.commit_nonce(tree, true).await?;
     let prepared = link.prepare_request(tree, nonce, add_counterparty(TREE_KEY)?)?;
-    let [header, signing_header, trace_header] = [(); 3].map(|()| link.create_header(tree));
-    let mut check = SignRequest { header: signing_header, ..prepared.request.clone() };
-    check.context.nonce_path.clear();
-    (check.context.final_nonce_hint, check.context.root_point) = (None, None);
+    let [header, trace_header] = [(); 2].map(|()| link.create_header(tree));
     for (header, record) in [
         (header, ParentRecord::Check { header, nonce_id: nonce.id }),
-        (signing_header, ParentRecord::CheckSigning(check)),
         (trace_header, ParentRecord::Trace { header: trace_header }),
     ] {
         link.send_records([record]);
@@ -242,12 +245,13 @@ async fn check_reservation_checks(device: &Device) -> Result<()> {
         );
     }
     link.sign_request(&prepared).await?;
+    link.send_records([ParentRecord::Release { nonce_id: nonce.id }]);
 
     let header = link.create_header(tree);
     link.send_records([ParentRecord::Check { header, nonce_id: nonce.id }]);
     let ChildRecord::Loss { report, .. } = link.receive_record(Some(header.request_id)).await?
     else {
-        bail!("used nonce: expected a loss");
+        bail!("released nonce: expected a loss");
     };
     let (path, reason) = open_report(&SyntheticTree::get_audit_key(), &header.attempt_id, &report);
     ensure!(
@@ -255,6 +259,60 @@ async fn check_reservation_checks(device: &Device) -> Result<()> {
         "expected a report of nonce_lost that names no child, got {reason:?} at {path:?}"
     );
     Ok(())
+}
+
+async fn check_binding(device: &Device) -> Result<()> {
+    let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
+    let nonce = link.commit_nonce(tree, true).await?;
+    let mut prepared = link.prepare_request(tree, nonce, add_counterparty(TREE_KEY)?)?;
+    link.sign_request(&prepared).await?;
+
+    // Only one partial signature verifies for a request, so a valid reply has the same bytes.
+    let mut link = ChildLink::open(device).await?;
+    prepared.request.header = link.create_header(tree);
+    prepared.request.context.policy_data = "other policy data".into();
+    link.sign_request(&prepared).await.context("identical request")?;
+
+    let (selector, message) =
+        (prepared.request.context.selector, prepared.request.context.message.clone());
+    // Another nonce path gives other session values. Signing them would leak the key.
+    let mut other_path =
+        link.prepare_requests(tree, [(nonce, selector, message.clone())])?.remove(0);
+    ensure!(
+        other_path.request.context.nonce_path != prepared.request.context.nonce_path,
+        "expected new sibling nonces"
+    );
+    link.send_requests([&other_path]);
+    let request_id = other_path.request.header.request_id;
+    if let ChildRecord::PartialSignature { signature, .. } =
+        link.receive_record(Some(request_id)).await?
+    {
+        other_path.request =
+            SignRequest { header: link.create_header(tree), ..prepared.request.clone() };
+        link.send_requests([&other_path]);
+        let request_id = other_path.request.header.request_id;
+        let kept = link.receive_record(Some(request_id)).await?;
+        ensure!(
+            kept == ChildRecord::PartialSignature { request_id, signature },
+            "another nonce path: expected the first partial signature again"
+        );
+    }
+    let other_channel = KeySelector { channel: Some(1), ..selector };
+    let others = link.prepare_requests(
+        tree,
+        [(nonce, other_channel, message), (nonce, selector, "other message".into())],
+    )?;
+    for (other, field) in others.iter().zip(["selector", "message"]) {
+        link.expect_refusal(other, Reason::Conflict)
+            .await
+            .with_context(|| format!("another {field}"))?;
+    }
+    prepared.request.header = link.create_header(tree);
+    link.sign_request(&prepared).await.context("identical request after a conflict")?;
+
+    link.send_records([ParentRecord::Release { nonce_id: nonce.id }]);
+    prepared.request.header = link.create_header(tree);
+    link.expect_refusal(&prepared, Reason::NonceLost).await.context("released nonce")
 }
 
 /// Returns the hint of one of the `HINT_KINDS` for `point`.

@@ -10,7 +10,8 @@ use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_wire::report::{Reason, has_indistinguishable_slots};
 use nestsig_wire::reservation_id::{create_reservation_attempt, get_attempt_family};
 use nestsig_wire::{
-    ChildRecord, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceState, ParentRecord, RequestHeader,
+    Capabilities, ChildRecord, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceState, ParentRecord,
+    RequestHeader,
 };
 
 use crate::backlog::{check_cancel_backlog, check_signing_backlog};
@@ -58,7 +59,7 @@ pub const CHECKS: &[Check] = list_checks! {
 pub const COUNTERPARTY_CHECKS: &[Check] = list_checks! {
     "signs with a counterparty" => check_counterparty_signing,
     "keeps a reserved nonce across links and signs once with it" => check_reservation,
-    "discards a reserved nonce that is released, cancelled or misused" => check_reservation_removal,
+    "discards a reserved nonce that is released or cancelled, and refuses its misuse" => check_reservation_removal,
     "signs when the counterparty negates the tree's nonce" => check_negated_nonce,
     "fails a Commit that its Cancel has overtaken, and no other" => check_early_cancel,
     "answers a heartbeat after many Cancels" => check_cancel_backlog,
@@ -294,9 +295,21 @@ async fn check_reservation(device: &Device) -> Result<()> {
     expect_state(&mut link, nonce, NonceState::Live).await?;
     let first = link.prepare_request(tree, nonce, selector)?;
     link.sign_request(&first).await?;
-    expect_state(&mut link, nonce, NonceState::Lost).await?;
+    expect_state(&mut link, nonce, get_used_state(device).await?).await?;
     let second = link.prepare_request(tree, nonce, selector)?;
-    link.expect_refusal(&second, Reason::NonceLost).await
+    let is_kept = get_used_state(device).await? == NonceState::Live;
+    link.expect_refusal(&second, if is_kept { Reason::Conflict } else { Reason::NonceLost })
+        .await?;
+    link.send_records([ParentRecord::Release { nonce_id: nonce.id }]);
+    expect_state(&mut link, nonce, NonceState::Lost).await.context("released nonce")
+}
+
+/// Returns the state of a reserved nonce after a signing request.
+async fn get_used_state(device: &Device) -> Result<NonceState> {
+    let announcement = ChildLink::open(device).await?.announcement;
+    let is_kept =
+        announcement.is_some_and(|known| known.capabilities.contains(Capabilities::BINDING));
+    Ok(if is_kept { NonceState::Live } else { NonceState::Lost })
 }
 
 async fn check_reservation_removal(device: &Device) -> Result<()> {
@@ -316,7 +329,11 @@ async fn check_reservation_removal(device: &Device) -> Result<()> {
     link.expect_refusal(&prepared, Reason::Refused)
         .await
         .context("request without a counterparty")?;
-    expect_state(&mut link, misused, NonceState::Lost).await.context("misused nonce")
+    expect_state(&mut link, misused, get_used_state(device).await?)
+        .await
+        .context("misused nonce")?;
+    link.send_records([ParentRecord::Release { nonce_id: misused.id }]);
+    expect_state(&mut link, misused, NonceState::Lost).await.context("released nonce")
 }
 
 async fn check_early_cancel(device: &Device) -> Result<()> {

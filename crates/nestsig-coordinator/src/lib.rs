@@ -32,23 +32,20 @@ pub use nestsig_node::control::batching::DEFAULT_MAX_BATCH_DELAY;
 pub use nestsig_node::control::hedging::HedgingPolicy;
 use nestsig_node::control::margins::compute_tree_timeout;
 use nestsig_node::fanout::Signed;
-use nestsig_node::recent_set::RecentSet;
 use nestsig_records::call::{
     Answer, Call, CallError, ErrorCode, Origin, Request, ResultLogger, TaskId, TreeStatus,
 };
-use nestsig_records::decision::DecisionRecord;
-use nestsig_records::records::StoredRecord;
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_store::{Response, StoreError};
 use nestsig_wire::AttemptId;
 use nestsig_wire::machine::{Action, Event, Metric, StateMachine, start_batch_jobs};
 
-use self::blame::{Blame, Inquiry};
+use self::blame::Inquiry;
 pub use self::config::{CoordinatorConfig, TreeConfig};
 use self::connectivity::Connectivity;
 use self::durability::RollbackDetector;
 pub use self::durability::expiry::{has_nonce_id_ended, select_expired_keys};
-use self::durability::store_queue::{Requesters, StoreQueue, StoreReply, StoreRequest};
+use self::durability::store_queue::{Requesters, StoreQueue};
 pub use self::durability::{
     EXPIRED_VALUE, FirstStart, RecoveryOptions, StoreEffect, StoreOperation, StoreResult,
     StoreState, StoreStatus, StoreWitnessAddress, StoreWitnessConfig,
@@ -63,21 +60,18 @@ use self::scheduler::dispatcher::Dispatcher;
 use self::scheduler::rounds::Rounds;
 use self::session::Session;
 use self::session::attempt::{
-    Attempt, NewAttempt, SessionRequest, derive_claimed_attempt_id, derive_missing_keys,
-    prepare_attempts, validate_requests, verify_attempts,
+    Attempt, NewAttempt, SessionRequest, derive_missing_keys, prepare_attempts, verify_attempts,
 };
 use self::session::erasure::Erasure;
 use self::session::lookup::Lookup;
 use self::session::unknown_tree::{UnknownTreeReservation, UnknownTreeSession};
-use self::task::{CheckResult, Command, Commands, Counter, Event as TaskEvent, Task, TreeCommand};
+use self::task::{Command, Commands, Counter, Event as TaskEvent, Task, TreeCommand};
 use self::task_table::{PendingCall, TaskTable};
 use self::timer_batches::TimerBatches;
 
 /// How long after start-up a child that supplies no nonces keeps the coordinator unready. Later
 /// [`Connectivity`] decides, since other trees and all recorded sessions still work.
 const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(10);
-/// A repeat waits again for a claim that more than this many have followed.
-const MAX_EXPIRED_CLAIM_COUNT: usize = 65_536;
 
 /// Who receives the result of a store operation.
 enum StoreCaller {
@@ -96,8 +90,6 @@ enum Route {
 #[derive(Default)]
 struct JobQueue {
     keys: Vec<(TaskId, Arc<SessionRequest>)>,
-    validations:
-        Vec<(TaskId, Arc<SessionRequest>, Arc<nestsig_records::records::ReservationRecord>)>,
     preparations: Vec<(TaskId, AttemptId, NewAttempt)>,
     verifications: Vec<(TaskId, Box<Attempt>, Signed)>,
 }
@@ -114,8 +106,6 @@ pub struct Coordinator {
     detector: RollbackDetector<StoreCaller>,
     peers: PeerStatuses,
     connectivity: Connectivity,
-    /// The attempt IDs of the claims that a task has abandoned or seen time out.
-    expired_claims: RecentSet<AttemptId, MAX_EXPIRED_CLAIM_COUNT>,
     /// The times of the first and the latest `advance`.
     uptime: Option<(Instant, Instant)>,
     has_started_up: bool,
@@ -141,7 +131,6 @@ impl Coordinator {
             detector: RollbackDetector::new(hash_parts("nestsig/rollback-detector", &[&seed])),
             peers: PeerStatuses::default(),
             connectivity: Connectivity::default(),
-            expired_claims: RecentSet::default(),
             uptime: None,
             has_started_up: false,
             is_store_ready: true,
@@ -480,34 +469,16 @@ impl Coordinator {
     }
 
     fn execute_command(&mut self, now: Instant, id: TaskId, command: Command) {
-        let has_peers = self.dispatcher.rounds.fanout.replicas().has_peers();
         match command {
             Command::Tree(command) => self.dispatcher.execute_command(now, id, command),
-            Command::Store(StoreRequest::Insert(key, value, _))
-                if !has_peers && key.starts_with(&[DecisionRecord::KEY_PREFIX]) =>
-            {
-                let reply = StoreReply::from_value(DecisionRecord::KEY_PREFIX, value);
-                self.dispatcher.rounds.events.push_back((id, TaskEvent::Stored(reply)));
-            }
             Command::Store(request) => self.store.push_request(id, request),
             Command::SetTimer(due_at) if due_at <= now => {
                 self.queue_events([id], || TaskEvent::TimerFired)
             }
             Command::SetTimer(due_at) => self.timers.insert_timer(due_at, Duration::ZERO, id),
-            Command::WaitForPeer(claim_id, due_at)
-                if has_peers && !self.expired_claims.contains(&claim_id) =>
-            {
-                self.timers.insert_timer(due_at, Duration::ZERO, id)
-            }
-            Command::WaitForPeer(..) => self.queue_events([id], || TaskEvent::ClaimExpired),
-            Command::RecordExpiredClaim(claim_id) => _ = self.expired_claims.insert(claim_id),
             Command::DeriveKey(request) => self.jobs.keys.push((id, request)),
-            Command::Validate(request, record) => self.jobs.validations.push((id, request, record)),
             Command::Prepare(attempt) => {
-                let mut attempt_id = self.dispatcher.draw_attempt_id();
-                if let Some(nonce_id) = &attempt.request.call.nonce_id {
-                    attempt_id = derive_claimed_attempt_id(attempt_id, nonce_id);
-                }
+                let attempt_id = attempt.id.unwrap_or_else(|| self.dispatcher.draw_attempt_id());
                 self.counts[Counter::Attempts as usize] += 1;
                 self.tasks.record_attempt(id, attempt_id);
                 self.jobs.preparations.push((id, attempt_id, attempt));
@@ -518,8 +489,7 @@ impl Coordinator {
             }
             Command::LogResult(log_result) => log_result(id, self.tasks.get_attempt_ids(id)),
             Command::Answer(result) => self.tasks.answer_call(id, *result),
-            Command::ShareCulprit(culprit) => self.tasks.share_culprit(now, id, culprit),
-            Command::RecordAttempt(attempt_id) => self.tasks.record_attempt(id, attempt_id),
+            Command::ShareCulprit(culprit) => self.tasks.share_culprit(id, culprit),
             Command::SetCulprits(culprits) => self.tasks.set_culprits(id, culprits),
             Command::Count(counter) => self.counts[counter as usize] += 1,
         }
@@ -530,7 +500,6 @@ impl Coordinator {
         let record_latency = |latency| self.batching.record_attempt_latency(latency);
         self.dispatcher.rounds.collect_rounds(now, record_latency);
         self.deliver_queued_events(now);
-        self.dispatcher.rounds.report_awaited_children();
         self.dispatcher.serve_waiters(now);
         let has_events = self.deliver_queued_events(now);
         self.dispatcher.hedge_timers.drop_unneeded(|id| self.tasks.contains_task(id));
@@ -589,19 +558,13 @@ impl Coordinator {
     }
 
     fn start_jobs(&mut self, actions: &mut Vec<Action<Self>>) {
-        let (JobQueue { keys, validations, preparations, verifications }, dispatcher) =
+        let (JobQueue { keys, preparations, verifications }, dispatcher) =
             (&mut self.jobs, &mut self.dispatcher);
-        start_batch_jobs(validations, actions, validate_requests, |this, now, (id, ..), result| {
-            this.deliver_event(now, id, TaskEvent::Validated(result))
-        });
         start_batch_jobs(
             preparations,
             actions,
             prepare_attempts,
             |this, now, (id, _, new), attempt| {
-                if new.request.call.nonce_id.is_some() {
-                    this.dispatcher.rounds.slots.record_claim_start(now, id);
-                }
                 this.deliver_event(now, id, TaskEvent::Prepared(attempt, new.nonces))
             },
         );
@@ -613,11 +576,13 @@ impl Coordinator {
                 let window = &mut this.dispatcher.rounds.slots[Stage::Arithmetic];
                 window.record_deliveries(now, 1, now - attempt.request.origin.opened_at);
                 window.add_load(now, -1);
-                let event = match result {
-                    Ok(outcome) => TaskEvent::Verified(Box::new(outcome)),
-                    Err(peers) => this.dispatcher.rounds.reject_signatures(now, &attempt, &peers),
-                };
-                this.deliver_event(now, id, event);
+                match result {
+                    Ok(outcome) => this.run_task(now, id, TaskEvent::Verified(Box::new(outcome))),
+                    Err(peers) => {
+                        this.dispatcher.rounds.reject_signatures(now, id, &attempt, &peers)
+                    }
+                }
+                this.deliver_queued_events(now);
             },
         );
         start_batch_jobs(
@@ -641,16 +606,12 @@ impl Coordinator {
         );
         let audit_key = dispatcher.audit_key.clone();
         start_batch_jobs(
-            &mut dispatcher.rounds.failed_checks,
+            &mut dispatcher.rounds.holder_failures,
             actions,
-            move |batch| reservation::check::open_reports(batch, &audit_key),
-            |this, now, (id, check), result| {
-                let result =
-                    check.confirm_result(now, result, this.dispatcher.rounds.fanout.replicas());
-                if matches!(result, CheckResult::Unavailable(Blame::Verdict(_))) {
-                    this.tasks.record_attempt(id, check.id);
-                }
-                this.deliver_event(now, id, TaskEvent::Checked(result))
+            move |batch| reservation::holder_failure::open_reports(batch, &audit_key),
+            |this, now, (id, failure), suspicion| {
+                this.dispatcher.finish_holder_failure(now, id, &failure, suspicion);
+                this.deliver_queued_events(now);
             },
         );
         let audit_key = dispatcher.audit_key.clone();
@@ -661,9 +622,8 @@ impl Coordinator {
             &mut dispatcher.rounds.finished_traces,
             actions,
             open_reports.clone(),
-            |this, now, (id, _), suspicion| {
-                this.dispatcher.finish_trace(id, suspicion);
-                this.deliver_queued_events(now);
+            |this, _, _, suspicion: Option<_>| {
+                suspicion.into_iter().for_each(|found| this.dispatcher.finish_trace(found))
             },
         );
         start_batch_jobs(

@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use nestsig_node::control::hedging::HedgeRequest;
 use nestsig_node::fanout::{ChildId, ChildNonce, Signed};
 use nestsig_records::call::{Answer, CallError, Culprit, Origin, Reservation, ResultLogger};
-use nestsig_records::records::{Consumption, ReservationRecord, SessionOutcome};
+use nestsig_records::records::{ReservationRecord, SessionOutcome};
 use nestsig_wire::{AttemptId, NonceState};
 
 use crate::blame::{Blame, Evidence, Inquiry};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::reservation::commitment::Commitment;
+use crate::reservation::holder_failure::Loss;
 use crate::session::attempt::{Attempt, NewAttempt, SessionRequest};
 use crate::trees::Tree;
 
@@ -55,7 +56,6 @@ pub(crate) enum Event {
     KeyDerived,
     /// The audit log has the line of the session's result.
     ResultLogged,
-    Validated(Result<(), CallError>),
     /// It has a slot for one attempt with these nonces, which usually takes this long.
     Granted(Vec<ChildNonce>, Duration),
     /// It has spent most of its time waiting for this child.
@@ -67,34 +67,17 @@ pub(crate) enum Event {
     /// Every child has answered the attempt.
     Answered(Box<Attempt>, Signed),
     Verified(Box<SessionOutcome>),
-    /// The attempt with this number has failed, or a reservation's round with 0.
+    /// The attempt with pooled nonces and this number has failed, or a reservation's round with 0.
     Failed(usize, Box<Evidence>),
     Committed(Box<(Commitment, Option<Reservation>)>),
-    /// The worst state of the nonce's parts, and the subtree that has lost one.
-    Queried(NonceState, Option<Arc<str>>),
-    Checked(CheckResult),
-    /// The attempt with a reserved nonce has ended before any child was asked.
-    Unsent,
-    /// The attempt with a reserved nonce still waits for this child.
-    Awaiting(ChildId),
-    /// The node that delays the attempt with a reserved nonce, or `None` if every holder has answered that none does.
-    Traced(Option<Culprit>),
-    /// No other coordinator shares the record store, or an earlier task has abandoned the claim or seen it time out.
-    ClaimExpired,
+    /// The worst state of a reserved nonce's parts.
+    Queried(NonceState),
+    /// A check has ended. It has found a loss only if a holder has answered so.
+    Checked(Option<Loss>),
+    /// The attempt with a reserved nonce has failed.
+    Unsigned(Blame),
     /// The answer to an inquiry, or the verdict on a child that fails every request while the task waits.
     Blamed(Blame),
-}
-
-/// Whether a reserved nonce can sign now.
-pub(crate) enum CheckResult {
-    Ready,
-    /// It may sign later.
-    Unavailable(Blame),
-    /// This node, at or below this child, says only that it cannot sign now. A group without checks says
-    /// the same if a node below it has stopped.
-    Unexplained(Culprit, ChildId),
-    /// This node no longer has its part, which this consumption records.
-    Lost(Culprit, Consumption),
 }
 
 /// Why a [`Demand`] gets no slot.
@@ -104,8 +87,6 @@ pub(crate) enum Denial {
     Expired(Option<ChildId>),
     /// The hedge or retry would not help now.
     Postponed,
-    /// A holder of the reserved nonce cannot be asked.
-    Unreachable,
 }
 
 /// A request for a slot in the window of each child of a tree.
@@ -114,8 +95,6 @@ pub(crate) struct Demand {
     pub(crate) origin: Origin,
     pub(crate) need: Need,
     pub(crate) payload_bytes: usize,
-    /// The call's arrival, or the end of its reserved nonce's check. No earlier time counts as overload.
-    pub(crate) ready_at: Instant,
     /// Whether the call has started no round yet.
     pub(crate) is_first: bool,
 }
@@ -123,8 +102,8 @@ pub(crate) struct Demand {
 impl Demand {
     pub(crate) fn for_session(request: &SessionRequest, need: Need, is_first: bool) -> Self {
         let (tree, origin) = (request.tree.clone(), request.origin.clone());
-        let (payload_bytes, ready_at) = (request.call.count_payload_bytes(), origin.opened_at);
-        Self { tree, origin, need, payload_bytes, ready_at, is_first }
+        let payload_bytes = request.call.count_payload_bytes();
+        Self { tree, origin, need, payload_bytes, is_first }
     }
 }
 
@@ -145,25 +124,17 @@ pub(crate) enum TreeCommand {
     SetHedgeTimer(Instant),
     /// Sends an attempt in the slot that was granted for it.
     Send(Box<Attempt>, Vec<ChildNonce>),
-    /// Like `Send`, for the attempt with a reserved nonce, which has a deadline of its own.
-    SendClaimed(Box<Attempt>, Vec<ChildNonce>, Instant),
-    /// Asks for [`Event::Awaiting`], if the task has an unfinished round.
-    FindAwaitedChild,
     ReturnNonces(Vec<ChildNonce>),
-    /// Asks the holders of a reserved nonce whether it can sign a request now. [`Event::Checked`] follows by a deadline.
+    /// Drops the partial signatures that this coordinator keeps for a reservation.
+    RemoveReplies(Arc<Tree>, Arc<ReservationRecord>),
+    /// Asks the holders of a reserved nonce whether a part is lost, and waits for those that are absent.
+    /// [`Event::Checked`] follows by `deadline`.
     Check {
-        request: Arc<SessionRequest>,
+        tree: Arc<Tree>,
         record: Arc<ReservationRecord>,
         deadline: Instant,
-        /// Whether an earlier attempt has ended without an outcome, so that a holder's kept reply counts too.
-        is_takeover: bool,
+        is_for_session: bool,
     },
-    /// Like `Check`, without a request, for a nonce that a query has found lost.
-    DiagnoseLoss(Arc<Tree>, Arc<ReservationRecord>, Instant),
-    /// Asks the holders of a reserved nonce by a deadline which node delays an attempt. [`Event::Traced`] may follow.
-    Trace(Arc<Tree>, Arc<ReservationRecord>, AttemptId, Instant),
-    /// Probes a child of a tree if it supplies no nonces, for a call that gives the tree this timeout.
-    Probe(Arc<Tree>, ChildId, Duration),
     /// Asks the holders of a reserved nonce for its state by a deadline.
     Query(Arc<Tree>, Arc<ReservationRecord>, Instant),
     /// Tells the signers to discard the nonce that they reserved under an attempt, in a tree or else anywhere.
@@ -181,18 +152,10 @@ pub(crate) enum Command {
     Tree(TreeCommand),
     Store(StoreRequest),
     SetTimer(Instant),
-    /// Like `SetTimer`, unless [`Event::ClaimExpired`] holds for the claim with this attempt ID.
-    WaitForPeer(AttemptId, Instant),
-    /// Remembers that no later task needs to wait for the claim with this attempt ID.
-    RecordExpiredClaim(AttemptId),
     DeriveKey(Arc<SessionRequest>),
-    /// Checks the request's key and the counterparty's part against the reserved nonce.
-    Validate(Arc<SessionRequest>, Arc<ReservationRecord>),
     /// Computes an attempt's session values.
     Prepare(NewAttempt),
     Verify(Box<Attempt>, Signed),
-    /// Adds another run's attempt to the call's audit entry. A signer logs only the first one that it signs.
-    RecordAttempt(AttemptId),
     /// [`Event::ResultLogged`] follows.
     LogResult(ResultLogger),
     /// Answers the call while the task runs on.
@@ -200,7 +163,7 @@ pub(crate) enum Command {
     /// Sets the culprits to report if the call ends with an unknown outcome.
     SetCulprits(Vec<Culprit>),
     /// Like `SetCulprits`, also for the repeats that wait for this task.
-    ShareCulprit(Option<Culprit>),
+    ShareCulprit(Culprit),
     Count(Counter),
 }
 

@@ -22,8 +22,6 @@ use crate::timer_batches::TimerBatches;
 
 /// A call may expire this much before its deadline, so that the calls of a batch share a timer.
 const DEADLINE_TOLERANCE: Duration = Duration::from_millis(2);
-/// A leader renews its shared culprit every second, for as long as that holds.
-const SHARED_CULPRIT_LIFETIME: Duration = Duration::from_secs(3);
 
 /// A call that is not yet answered.
 pub(crate) struct PendingCall {
@@ -108,8 +106,8 @@ pub(crate) struct TaskTable {
     entries: Entries,
     /// The followers of each leader, by the hash of their session ID. A collision only delays a call.
     followers: FxHashMap<u64, VecDeque<TaskId>>,
-    /// What a leader knows to delay its session, by that hash, with its expiry. `None` means that no node does.
-    shared_culprits: FxHashMap<u64, (Option<Culprit>, Instant)>,
+    /// What a leader knows to delay its session, by that hash.
+    shared_culprits: FxHashMap<u64, Culprit>,
     /// Clients choose session IDs, so their hash is keyed.
     id_hasher: RandomState,
     deadlines: TimerBatches,
@@ -282,16 +280,20 @@ impl TaskTable {
     }
 
     /// Like [`Self::set_culprits`], also for the present and later followers of the task `id`, until the next such call.
-    pub(crate) fn share_culprit(&mut self, now: Instant, id: TaskId, culprit: Option<Culprit>) {
+    pub(crate) fn share_culprit(&mut self, id: TaskId, culprit: Culprit) {
         let Some(entry) = self.entries.get_mut(id) else { return };
-        entry.culprits = Vec::from_iter(culprit.clone());
+        entry.culprits = vec![culprit.clone()];
         if let Role::Leader(hash) = entry.role {
-            self.shared_culprits.insert(hash, (culprit, now + SHARED_CULPRIT_LIFETIME));
+            self.shared_culprits.insert(hash, culprit);
         }
     }
 
     pub(crate) fn record_attempt(&mut self, id: TaskId, attempt_id: AttemptId) {
-        self.entries.get_mut(id).into_iter().for_each(|entry| entry.attempt_ids.push(attempt_id));
+        if let Some(entry) =
+            self.entries.get_mut(id).filter(|entry| !entry.attempt_ids.contains(&attempt_id))
+        {
+            entry.attempt_ids.push(attempt_id);
+        }
     }
 
     pub(crate) fn get_attempt_ids(&self, id: TaskId) -> &[AttemptId] {
@@ -334,11 +336,9 @@ impl TaskTable {
                         leader_waits.get_or_insert_with(|| self.index_leader_waits(list_waits()));
                     let suspects =
                         leader_suspects.get_or_insert_with(|| self.index_leader_suspects());
-                    let shared =
-                        self.shared_culprits.get(&hash).filter(|(_, expiry)| now < *expiry);
                     let leader = LeaderState {
                         wait: waits.get(&hash).copied(),
-                        shared_culprit: shared.map(|(culprit, _)| culprit.clone()),
+                        shared_culprit: self.shared_culprits.get(&hash).cloned(),
                         suspect: suspects.get(&hash).copied(),
                     };
                     culprit = self.entries.get_mut(id).and_then(|entry| {

@@ -12,7 +12,6 @@ use nestsig_node::witness::{
     RecordRequest, RecordStatus, SettingsState, SettingsVersion, WitnessReply, WitnessRequest,
 };
 use nestsig_records::call::{Culprit, Reservation};
-use nestsig_records::decision::DecisionRecord;
 use nestsig_records::records::*;
 use nestsig_wire::*;
 
@@ -124,11 +123,6 @@ fn parent_records_match_their_snapshots() {
                 ),
             );
         }
-        let context = SigningContext { nonce_path: Default::default(), ..context };
-        assert_link_record(
-            ParentRecord::CheckSigning(SignRequest { header, nonce_id, context }),
-            &format!("0d {header_hex} bb*16 {selector_hex} 00000001 11 00000002 22*2 00000000"),
-        );
     }
     assert_link_record(ParentRecord::Trace { header }, &format!("0e {header_hex}"));
     assert_link_record(ParentRecord::Check { header, nonce_id }, &format!("0c {header_hex} bb*16"));
@@ -301,20 +295,6 @@ fn reservation_records_match_format_1() {
             &snapshot,
         );
     }
-}
-
-#[test]
-fn decisions_match_format_1() {
-    let record = SessionRecord {
-        request_digest: [0x11; 32],
-        tree: "t".into(),
-        owner: "o".into(),
-        public_key: [0x22; 32],
-        outcome: SessionOutcome::Failed(Vec::new()),
-    };
-    let snapshot = "01 01 11*32 00000001 74 00000001 6f 22*32 03 00000000";
-    assert_stored_record(DecisionRecord::Failure(Box::new(record)), "dID", snapshot);
-    assert_stored_record(DecisionRecord::Claim, "dID", "01 00");
 }
 
 fn may_replace<R: StoredRecord>(record: &R, tombstone: &R) -> bool {

@@ -21,11 +21,6 @@ impl TokenBucket {
         has_token
     }
 
-    /// Returns how long the bucket takes to fill.
-    pub(crate) fn measure_deficit(&self, now: Instant) -> Duration {
-        self.full_at.map_or(Duration::ZERO, |full_at| full_at - now)
-    }
-
     /// Returns from when the bucket has a token, unless none was ever taken.
     pub(crate) fn get_refill_time(&self, rate: NonZeroU32) -> Option<Instant> {
         (self.full_at? + BURST_DURATION / rate.get()).checked_sub(BURST_DURATION)

@@ -206,7 +206,7 @@ pub enum CulpritReason {
     Reported(Reason),
     /// The call waited for it, and there is no evidence of a fault.
     Late,
-    /// Its part of the reserved nonce went to an attempt whose coordinator stopped or was paused.
+    /// Its part of the reserved nonce had signed, but was lost or released before the session was recorded.
     Interrupted,
     /// It has sealed its finding to another auditor, or sent a malformed report.
     Undisclosed,
@@ -217,7 +217,10 @@ pub enum CulpritReason {
 impl CulpritReason {
     /// Returns whether it holds for one request only, and so is no evidence for another call.
     pub fn concerns_request(self) -> bool {
-        matches!(self, Self::Reported(Reason::Refused) | Self::InvalidCounterpartySignature)
+        matches!(
+            self,
+            Self::Reported(Reason::Refused | Reason::Conflict) | Self::InvalidCounterpartySignature
+        )
     }
 
     /// Returns the name in the API and in records.
@@ -327,13 +330,6 @@ impl CallError {
         let summary =
             "the signers did not finish within timeout_ms; repeat the call with the same ID";
         Self::blame_culprits(ErrorCode::OutcomeUnknown, summary, Vec::from_iter(culprit))
-    }
-
-    /// Reports the verdict of a check that follows another run's decision to claim the reserved nonce.
-    pub fn report_blocked_takeover(culprit: Culprit) -> Self {
-        let summary = "another run of the session has started, but a holder cannot sign now; \
-                       repeat the call with the same ID";
-        Self::blame_culprits(ErrorCode::OutcomeUnknown, summary, vec![culprit])
     }
 
     /// Rejects a wrong counterparty partial signature. Nothing is recorded or consumed.

@@ -1,6 +1,5 @@
 //! A coordinator's calls, their answers, and the stored formats of every release.
 
 pub mod call;
-pub mod decision;
 pub mod loss_paths;
 pub mod records;

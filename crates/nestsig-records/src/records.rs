@@ -9,13 +9,15 @@ use nestsig_wire::{
     AttemptId, DecodeError, KeyBytes, NonceId, REPORT_BYTES, Reader, Record, put_bytes,
 };
 
-use crate::call::{Culprit, MAX_TIMEOUT, Reservation};
+use crate::call::{Culprit, Reservation};
 
 const FORMAT_VERSION: u8 = 1;
 /// A finished reservation. The layout is the same, but a reader must expect empty fields.
 const FINISHED_FORMAT_VERSION: u8 = 2;
 /// A consumption with its time.
 const TIMED_FORMAT_VERSION: u8 = 3;
+/// Starts the keys with which coordinators of 21bc6881 ordered the runs of a session. Nothing reads their values.
+pub const DECISION_KEY_PREFIX: u8 = b'd';
 /// Above the longest name, ID and reason.
 const MAX_TEXT_BYTES: usize = 255;
 const MAX_SEALED_REPORT_BYTES: usize = size_of::<AttemptId>() + REPORT_BYTES;
@@ -228,9 +230,8 @@ pub struct ReservedPart {
 pub struct ConsumptionRecord {
     /// What ended the reservation.
     pub consumption: Consumption,
-    /// The attempt that wrote the record. In a session's claim it is `first half of the ID (8) || timeout in
-    /// ms (4) || zeros (4)`, which tells two runs of that session apart. In a release of 21bc6881 it is
-    /// `Unix time in ms (8) || zeros (8)`.
+    /// Zero, except in records of releases up to 21bc6881. Their claims and losses name an attempt here, and their
+    /// releases have `Unix time in ms (8) || zeros (8)`.
     pub attempt_id: AttemptId,
     /// When the call that wrote it arrived, in ms since the Unix epoch. Releases up to 21bc6881 omit it.
     pub unix_time_ms: Option<u64>,
@@ -238,19 +239,15 @@ pub struct ConsumptionRecord {
 
 impl ConsumptionRecord {
     /// Creates the record of a call that arrived at `unix_time`.
-    pub fn new(consumption: Consumption, attempt_id: AttemptId, unix_time: Duration) -> Self {
+    pub fn new(consumption: Consumption, unix_time: Duration) -> Self {
+        let attempt_id = AttemptId::default();
         Self { consumption, attempt_id, unix_time_ms: Some(unix_time.as_millis() as u64) }
     }
 
-    /// Returns the ID of the record that follows `generation` claims without an outcome, for a client's
-    /// nonce or session `id`. No such ID contains a slash.
+    /// Returns the ID of the record that follows `generation` void claims of the nonce `id`.
+    /// No such ID contains a slash.
     pub fn format_id(id: &str, generation: u32) -> String {
         if generation == 0 { id.into() } else { format!("{generation}/{id}") }
-    }
-
-    /// Returns the ID of the record which says that the owner has released `nonce_id` after its claim.
-    pub fn format_late_release_id(nonce_id: &str) -> String {
-        format!("released/{nonce_id}")
     }
 
     /// Returns the nonce ID in the ID of a record.
@@ -264,21 +261,11 @@ impl ConsumptionRecord {
         Some(encode_key::<ReservationRecord>(Self::parse_nonce_id(id)))
     }
 
-    /// Returns the claim of the session `session_id` for its attempt `attempt_id`, which has `timeout`.
-    pub fn create_claim(
-        session_id: &str,
-        mut attempt_id: AttemptId,
-        timeout: Duration,
-        unix_time: Duration,
-    ) -> Self {
-        attempt_id[8..12].copy_from_slice(&(timeout.as_millis() as u32).to_be_bytes());
-        attempt_id[12..].fill(0);
-        Self::new(Consumption::Session(session_id.into()), attempt_id, unix_time)
-    }
-
-    /// Returns the record of a release at `unix_time`.
-    pub fn create_release(unix_time: Duration) -> Self {
-        Self::new(Consumption::Released, AttemptId::default(), unix_time)
+    /// Returns whether this claim of `session` leaves its nonce usable. That of an earlier release never does, since
+    /// its holders consumed their parts.
+    pub fn is_voided_by(&self, session: &SessionRecord) -> bool {
+        matches!(session.outcome, SessionOutcome::Failed(_))
+            && self.attempt_id == AttemptId::default()
     }
 
     /// Returns its Unix time in milliseconds, if it states one.
@@ -286,13 +273,6 @@ impl ConsumptionRecord {
         let value = u128::from_be_bytes(self.attempt_id);
         let is_timed_release = self.consumption == Consumption::Released && value as u64 == 0;
         self.unix_time_ms.or(is_timed_release.then_some((value >> u64::BITS) as u64))
-    }
-
-    /// Returns the timeout of the attempt that has written this claim, if it states one.
-    pub fn get_attempt_timeout(&self) -> Option<Duration> {
-        let [.., a, b, c, d, 0, 0, 0, 0] = self.attempt_id else { return None };
-        let timeout_ms = u32::from_be_bytes([a, b, c, d]);
-        (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()).min(MAX_TIMEOUT))
     }
 }
 

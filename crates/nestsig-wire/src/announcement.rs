@@ -34,12 +34,15 @@ impl Capabilities {
     pub const ROOT_POINTS: Self = Self(1 << 34);
     /// The ID of each reserved nonce [names the replica](crate::reservation_id::has_replica_tag).
     pub const REPLICA_TAGS: Self = Self(1 << 33);
-    /// [`ParentRecord::Check`](crate::ParentRecord::Check), `CheckSigning` and `Trace`.
+    /// [`ParentRecord::Check`](crate::ParentRecord::Check) and `Trace`.
     pub const CHECKS: Self = Self(1 << 35);
     /// Nonce paths in [`PathEncoding::Compact`](nestsig_musig::PathEncoding::Compact).
     pub const COMPACT_PATHS: Self = Self(1 << 40);
     /// Sign records that omit what they share with the previous one in their frame.
     pub const SIGN_DELTAS: Self = Self(1 << 41);
+    /// A signing request binds a reserved nonce instead of consuming it, and may be repeated. This includes the
+    /// records of [`Self::CHECKS`], with which a parent of 21bc6881 would also send record type 13.
+    pub const BINDING: Self = Self(1 << 37);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
@@ -50,7 +53,7 @@ impl Capabilities {
             | Self::SIGN_DELTAS.0
             | Self::ROOT_POINTS.0
             | Self::REPLICA_TAGS.0
-            | Self::CHECKS.0,
+            | Self::BINDING.0,
     );
 
     /// Returns whether every capability of `other` is in this set.

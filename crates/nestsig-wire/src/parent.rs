@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_musig::{Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
+use nestsig_signer_core::hash::hash_parts;
 
 use crate::sign_delta::decode_sign_delta;
 use crate::{
@@ -28,16 +29,13 @@ pub enum ParentRecord {
     /// Asks for one nonce or a failure by a deadline. A reserved nonce is for a counterparty: it
     /// outlives the link, and any replica of the parent can use it.
     Commit { header: RequestHeader, is_reserved: bool },
-    /// Asks for a partial signature or a failure, and consumes the nonce.
+    /// Asks for a partial signature or a failure. It consumes a pooled nonce, and binds a reserved one.
     Sign(SignRequest),
     /// Asks whether a reserved nonce can still sign.
     Query { request_id: u64, timeout: Duration, nonce_id: NonceId },
     /// Like `Query`, but asks for a report if the nonce is lost.
     Check { header: RequestHeader, nonce_id: NonceId },
-    /// Asks whether a reserved nonce can sign this request now, and for a report if it cannot. It consumes
-    /// nothing, and has neither a nonce path nor hints.
-    CheckSigning(SignRequest),
-    /// Asks for a report of the node that delays the signing request with a reserved nonce and the
+    /// Asks for a report of the node that delays the signing request with the
     /// [attempt prefix](crate::progress::AttemptPrefix) of `header`. If none is in progress, the answer is `Live`.
     Trace { header: RequestHeader },
     /// Discards a nonce. It has no reply.
@@ -94,6 +92,16 @@ pub struct SigningContext {
     pub root_point: Option<[u8; 64]>,
 }
 
+impl SigningContext {
+    /// Returns a hash of what the client has asked the tree `tree_key` to sign. A repeated request may change the policy
+    /// data, the hints and the encoding of the nonce path, so an equal digest never allows a nonce to sign again.
+    pub fn compute_digest(&self, tree_key: &KeyBytes) -> [u8; 32] {
+        let mut head = BytesMut::with_capacity(256);
+        self.selector.encode(&mut head);
+        hash_parts("nestsig/reserved-request", &[tree_key, &head, &self.message])
+    }
+}
+
 const HELLO: u8 = 1;
 const REFILL: u8 = 2;
 const COMMIT: u8 = 3;
@@ -105,7 +113,6 @@ const REPEAT: u8 = 8;
 const SIGN_WITH_HINT: u8 = 10;
 const SIGN_WITH_ROOT_POINT: u8 = 11;
 const CHECK: u8 = 12;
-const CHECK_SIGNING: u8 = 13;
 const TRACE: u8 = 14;
 const SIGN_DELTA: u8 = 20;
 
@@ -124,11 +131,6 @@ impl SignRequest {
                 buffer.put_slice(root_point);
             }
         }
-        self.encode_fields(buffer);
-    }
-
-    /// Appends the fields from the header to the length of the nonce path.
-    fn encode_fields(&self, buffer: &mut BytesMut) {
         let Self { header, nonce_id, context } = self;
         header.encode(buffer);
         buffer.put_slice(nonce_id);
@@ -171,11 +173,6 @@ impl Record for ParentRecord {
                 buffer.put_u8(CHECK);
                 header.encode(buffer);
                 buffer.put_slice(nonce_id);
-            }
-            Self::CheckSigning(request) => {
-                buffer.put_u8(CHECK_SIGNING);
-                request.encode_fields(buffer);
-                buffer.put_slice(&request.context.nonce_path);
             }
             Self::Trace { header } => {
                 buffer.put_u8(TRACE);
@@ -226,15 +223,13 @@ impl Record for ParentRecord {
                 header: Record::decode(reader)?,
                 is_reserved: reader.read_bool("is_reserved")?,
             },
-            record_type @ (SIGN | SIGN_WITH_HINT | SIGN_WITH_ROOT_POINT | CHECK_SIGNING) => {
+            record_type @ (SIGN | SIGN_WITH_HINT | SIGN_WITH_ROOT_POINT) => {
                 let mut read_point =
                     |is_present: bool| is_present.then(|| reader.read_array()).transpose();
                 let final_nonce_hint =
                     read_point(matches!(record_type, SIGN_WITH_HINT | SIGN_WITH_ROOT_POINT))?;
                 let root_point = read_point(record_type == SIGN_WITH_ROOT_POINT)?;
-                let create_record =
-                    if record_type == CHECK_SIGNING { Self::CheckSigning } else { Self::Sign };
-                create_record(SignRequest {
+                Self::Sign(SignRequest {
                     header: Record::decode(reader)?,
                     nonce_id: reader.read_array()?,
                     context: SigningContext {

@@ -103,11 +103,13 @@ pub enum Reason {
     Unavailable,
     /// It has reached its policy's limit on signatures per second.
     RateLimited,
+    /// Its part of the reserved nonce is bound to another request.
+    Conflict,
 }
 
 impl Reason {
     /// Every reason, in the order of their codes.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Timeout,
         Self::InvalidPartialSignature,
         Self::InvalidNonce,
@@ -118,6 +120,7 @@ impl Reason {
         Self::DeadlineTooShort,
         Self::Unavailable,
         Self::RateLimited,
+        Self::Conflict,
     ];
 
     /// Returns the reason whose discriminant is `code`.
@@ -138,6 +141,7 @@ impl Reason {
             Self::DeadlineTooShort => "deadline_too_short",
             Self::Unavailable => "unavailable",
             Self::RateLimited => "rate_limited",
+            Self::Conflict => "conflict",
         }
     }
 

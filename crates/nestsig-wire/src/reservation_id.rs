@@ -4,8 +4,6 @@ use crate::{AttemptId, NonceId, ReplicaId};
 
 /// Starts an attempt ID of the form `marker || client tag (2) || nonce ID hash (8) || number (4)`.
 const MARKER: [u8; 2] = *b"rs";
-/// Starts the attempt ID of a check whose sender has taken over an earlier attempt with that nonce.
-pub const TAKEOVER_MARKER: [u8; 4] = *b"take";
 /// This many leading bytes of the issuer's replica ID end a reserved nonce's ID.
 pub const REPLICA_TAG_BYTES: usize = 4;
 

@@ -50,8 +50,6 @@ pub enum PlantedBug {
     NoRelease,
     /// A parent does not tell its children to discard reserved nonces.
     NoCancellation,
-    /// A parent releases a reserved nonce before it checks it.
-    ReleaseBeforeCheck,
     /// A parent releases a nonce before it requests a signature with it.
     ReleaseBeforeSign,
     /// A coordinator names only the first node of a culprit's path.
@@ -180,9 +178,6 @@ impl Simulation {
                     (PlantedBug::NoRelease, ParentRecord::Release { .. })
                     | (PlantedBug::NoCancellation, ParentRecord::Cancel { .. }) => Vec::new(),
                     (PlantedBug::LostHeartbeats, ParentRecord::Query { .. }) => Vec::new(),
-                    (PlantedBug::ReleaseBeforeCheck, ParentRecord::CheckSigning(request)) => {
-                        vec![ParentRecord::Release { nonce_id: request.nonce_id }, record]
-                    }
                     (PlantedBug::ReleaseBeforeSign, ParentRecord::Sign(request)) => {
                         vec![ParentRecord::Release { nonce_id: request.nonce_id }, record]
                     }

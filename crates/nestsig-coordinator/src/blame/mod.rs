@@ -109,8 +109,8 @@ pub(crate) type RoundWait = (Instant, ChildId);
 pub(crate) struct LeaderState {
     /// Its oldest attempt or check.
     pub(crate) wait: Option<RoundWait>,
-    /// What it has recently found, if anything. `Some(None)` means that no node delays it.
-    pub(crate) shared_culprit: Option<Option<Culprit>>,
+    /// What its failed attempts with a reserved nonce have found.
+    pub(crate) shared_culprit: Option<Culprit>,
     /// See [`Task::find_suspect`](crate::task::Task::find_suspect).
     pub(crate) suspect: Option<ChildId>,
 }

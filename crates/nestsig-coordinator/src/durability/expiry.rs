@@ -4,10 +4,9 @@
 //! stays until its ending is older than the horizon too, so that a watcher can read how it ended.
 
 use bytes::Bytes;
-use nestsig_records::decision::DecisionRecord;
 use nestsig_records::records::{
-    CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
-    SessionRecord, StoredRecord, decode_record, encode_key,
+    CompletionRecord, Consumption, ConsumptionRecord, DECISION_KEY_PREFIX, ReservationRecord,
+    SessionOutcome, SessionRecord, StoredRecord, decode_record, encode_key,
 };
 
 use super::EXPIRED_VALUE;
@@ -70,9 +69,9 @@ fn select_keys(
             },
             ReservationRecord::KEY_PREFIX => {
                 keys.push(encode_key::<ConsumptionRecord>(id));
-                has_reservation_ended(id, get_value)?
-                    && (read_record::<ConsumptionRecord>(id, get_value)?)
-                        .and_then(|record| record.get_time_ms())
+                let (ending, is_settled) = find_last_consumption(id, get_value)?;
+                (is_settled || is_reservation_finished(id, get_value)?)
+                    && (ending.and_then(|record| record.get_time_ms()))
                         .is_none_or(|time_ms| time_ms < horizon_ms)
             }
             // A call can insert it just after its reservation was deleted.
@@ -80,7 +79,7 @@ fn select_keys(
                 read_record::<ReservationRecord>(ConsumptionRecord::parse_nonce_id(id), get_value)?
                     .is_none()
             }
-            DecisionRecord::KEY_PREFIX => true,
+            DECISION_KEY_PREFIX => true,
             LogRecord::KEY_PREFIX => match read_record(id, get_value)? {
                 Some(LogRecord::Checkpoint(entry_ids)) => {
                     keys.extend(entry_ids.iter().map(|id| encode_key::<LogRecord>(id)));
@@ -94,15 +93,35 @@ fn select_keys(
 }
 
 fn has_reservation_ended(nonce_id: &str, get_value: &mut GetValue) -> Result<bool, Undecided> {
-    if read_record(nonce_id, get_value)?.as_ref().is_none_or(ReservationRecord::is_finished) {
-        return Ok(true);
-    }
-    Ok(match read_record(nonce_id, get_value)? {
-        Some(ConsumptionRecord { consumption: Consumption::Session(session_id), .. }) => {
-            read_record::<SessionRecord>(&session_id, get_value)?.is_some()
+    Ok(is_reservation_finished(nonce_id, get_value)?
+        || find_last_consumption(nonce_id, get_value)?.1)
+}
+
+fn is_reservation_finished(nonce_id: &str, get_value: &mut GetValue) -> Result<bool, Undecided> {
+    Ok(read_record(nonce_id, get_value)?.as_ref().is_none_or(ReservationRecord::is_finished))
+}
+
+/// Returns the consumption that follows the void claims of `nonce_id`, and whether no session needs the holders any more.
+fn find_last_consumption(
+    nonce_id: &str,
+    get_value: &mut GetValue,
+) -> Result<(Option<ConsumptionRecord>, bool), Undecided> {
+    let (mut last, mut generation) = (None, 0);
+    while let Some(record) = read_record::<ConsumptionRecord>(
+        &ConsumptionRecord::format_id(nonce_id, generation),
+        get_value,
+    )? {
+        let Consumption::Session(session_id) = &record.consumption else {
+            return Ok((Some(record), true));
+        };
+        // A session without a record may have failed, and have been deleted since.
+        if read_record(session_id, get_value)?.is_some_and(|session| !record.is_voided_by(&session))
+        {
+            return Ok((Some(record), true));
         }
-        consumption => consumption.is_some(),
-    })
+        (last, generation) = (Some(record), generation + 1);
+    }
+    Ok((last, false))
 }
 
 fn read_record<R: StoredRecord>(
@@ -139,9 +158,9 @@ mod tests {
         };
         for record in [
             release_of_21bc6881,
-            ConsumptionRecord::create_release(time),
-            ConsumptionRecord::create_claim("session", [1; _], time, time),
-            ConsumptionRecord::new(Consumption::Lost("child".into()), [1; _], time),
+            ConsumptionRecord::new(Consumption::Released, time),
+            ConsumptionRecord::new(Consumption::Session("session".into()), time),
+            ConsumptionRecord::new(Consumption::Lost("child".into()), time),
         ] {
             assert_eq!(select_keys(&record, 5000).unwrap(), [] as [Bytes; 0]);
             assert_eq!(select_keys(&record, 5001).unwrap(), keys);

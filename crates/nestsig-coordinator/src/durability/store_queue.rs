@@ -68,10 +68,6 @@ pub(crate) struct StoreReply {
 }
 
 impl StoreReply {
-    pub(crate) fn from_value(key_prefix: u8, value: Bytes) -> Self {
-        Self { key_prefix, value: Ok(Some(value)) }
-    }
-
     /// Returns whether the request was for a record of type `R`.
     pub(crate) fn is_for<R: StoredRecord>(&self) -> bool {
         self.key_prefix == R::KEY_PREFIX
@@ -304,12 +300,8 @@ mod tests {
     /// Returns the reply to the insertion of a second claim, after the read of its reservation has `result`.
     fn insert_claim(result: StoreResult) -> Result<Consumption, ErrorCode> {
         let mut queue = StoreQueue::default();
-        let claim = ConsumptionRecord::create_claim(
-            "session",
-            [1; _],
-            Default::default(),
-            Default::default(),
-        );
+        let claim =
+            ConsumptionRecord::new(Consumption::Session("session".into()), Default::default());
         let id = ConsumptionRecord::format_id("nonce", 1);
         queue.push_request(7, StoreRequest::insert_record(&id, &claim));
         let (_, requesters) = queue.pop_operation(false).unwrap();

@@ -220,7 +220,7 @@ mod tests {
             });
             let mut get_value = |key: &Bytes| match key[0] {
                 ReservationRecord::KEY_PREFIX => Some(reservation.clone()),
-                ConsumptionRecord::KEY_PREFIX => Some(consumption.clone()),
+                ConsumptionRecord::KEY_PREFIX if key[1..] == *b"id" => Some(consumption.clone()),
                 _ => Some(None),
             };
             assert_eq!(has_nonce_id_ended("id", &mut get_value), Some(expected), "{consumption:?}");

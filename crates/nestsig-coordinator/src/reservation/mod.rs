@@ -4,9 +4,9 @@
 //! failover. The signers, not these records, are what prevents a second signature.
 
 pub mod cancellation_log;
-pub(crate) mod check;
-pub(crate) mod claim;
 pub(crate) mod commitment;
+pub(crate) mod consumption;
+pub(crate) mod holder_failure;
 pub(crate) mod queries;
 pub(crate) mod repeat;
 pub(crate) mod reservation_state;
@@ -88,7 +88,7 @@ impl Task for Reserving {
                 return self.match_record(&record, commands);
             }
             (State::Repeating(repeat), Event::Stored(reply)) => {
-                return repeat.handle_reply(&self.nonce_id, reply).map(Some);
+                return repeat.handle_reply(&self.nonce_id, reply, commands);
             }
             (State::Failing(_) | State::Repeating(_), _) => {}
             (_, Event::Committed(committed)) => match *committed {
@@ -163,7 +163,6 @@ impl Reserving {
             origin: self.origin.clone(),
             need: Need::Reservation { nonce_id: self.nonce_id.clone(), channel: self.channel },
             payload_bytes: 0,
-            ready_at: self.origin.opened_at,
             is_first: self.failure_count == 0,
         };
         commands.push(TreeCommand::Acquire(demand).into());
@@ -232,8 +231,12 @@ impl Reserving {
             && record.owner == self.origin.caller.name
         {
             let reservation = restore_reservation(Some(&self.tree), record)?;
-            self.state =
-                State::Repeating(RepeatedReservation::start(&self.nonce_id, reservation, commands));
+            self.state = State::Repeating(RepeatedReservation::start(
+                &self.nonce_id,
+                record,
+                reservation,
+                commands,
+            ));
             return Ok(None);
         }
         Err(report_conflict(&self.nonce_id, record))

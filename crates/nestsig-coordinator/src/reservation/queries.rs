@@ -1,4 +1,4 @@
-//! Queries, checks and traces of reserved nonces, while they wait for their turn on the children's links.
+//! Queries and checks of reserved nonces, while they wait for their turn on the children's links.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,13 +6,11 @@ use std::time::Instant;
 
 use nestsig_node::control::admission::{Blocker, FlowKey, Stage, Stages, Waiter};
 use nestsig_node::control::shares::Shares;
-use nestsig_records::call::{Culprit, CulpritReason, TaskId};
+use nestsig_records::call::TaskId;
 use nestsig_records::records::ReservationRecord;
 use nestsig_wire::{AttemptId, NonceState};
 
-use crate::blame::Blame;
-use crate::session::attempt::SessionRequest;
-use crate::task::{CheckResult, Event};
+use crate::task::Event;
 use crate::trees::Tree;
 
 /// The [`FlowKey::kind`] of queries. The checks of sessions have the next one, so that no scan delays a session.
@@ -27,30 +25,23 @@ pub(crate) struct Query {
     pub(crate) kind: QueryKind,
 }
 
-/// Each attempt ID binds the reports.
 pub(crate) enum QueryKind {
     State,
-    /// The check of a session, or without a request the diagnosis of a loss.
-    Check(AttemptId, Option<Arc<SessionRequest>>),
-    /// Asks which node delays this attempt.
-    Trace(AttemptId),
+    /// `attempt_id` binds its reports.
+    Check {
+        attempt_id: AttemptId,
+        is_for_session: bool,
+    },
 }
 
 impl Query {
-    /// Returns its result if it is never sent, after waiting for the child `blocker_name`. A trace then has none.
-    pub(crate) fn create_unanswered_event(
-        &self,
-        blocker_name: Option<&str>,
-    ) -> Option<(TaskId, Event)> {
-        let culprit = blocker_name.map(|name| Culprit::new(vec![name.into()], CulpritReason::Late));
+    /// Returns its result if it is never sent.
+    pub(crate) fn create_unanswered_event(&self) -> (TaskId, Event) {
         let event = match self.kind {
-            QueryKind::State => Event::Queried(NonceState::Unknown, None),
-            QueryKind::Check(..) => {
-                Event::Checked(CheckResult::Unavailable(Blame::Awaited(culprit)))
-            }
-            QueryKind::Trace(_) => return None,
+            QueryKind::State => Event::Queried(NonceState::Unknown),
+            QueryKind::Check { .. } => Event::Checked(None),
         };
-        Some((self.id, event))
+        (self.id, event)
     }
 }
 
@@ -59,7 +50,8 @@ impl Waiter for Query {
         FlowKey {
             client: self.record.owner.clone(),
             tree_id: self.tree.id,
-            kind: FLOW_KIND + u8::from(matches!(self.kind, QueryKind::Check(_, Some(_)))),
+            kind: FLOW_KIND
+                + u8::from(matches!(self.kind, QueryKind::Check { is_for_session: true, .. })),
         }
     }
 

@@ -1,41 +1,44 @@
 //! The answer to a repeated reservation, which never presents a lost nonce as usable.
 
 use nestsig_records::call::{Answer, CallError, Culprit, ErrorCode, Reservation};
-use nestsig_records::records::{Consumption, ConsumptionRecord};
+use nestsig_records::records::{Consumption, ReservationRecord};
 use nestsig_wire::report::Reason;
 
+use super::consumption::{ConsumptionAccess, Resolution};
 use super::report_deletion;
-use crate::durability::store_queue::{StoreReply, StoreRequest};
-use crate::task::Commands;
+use crate::durability::store_queue::StoreReply;
+use crate::task::{Commands, Step};
 
-pub(crate) struct RepeatedReservation(Reservation);
+pub(crate) struct RepeatedReservation(Reservation, ConsumptionAccess);
 
 impl RepeatedReservation {
-    /// Reads how the recorded `reservation` of `nonce_id` has ended.
-    pub(crate) fn start(nonce_id: &str, reservation: Reservation, commands: &mut Commands) -> Self {
-        commands.push(StoreRequest::read_record::<ConsumptionRecord>(nonce_id).into());
-        Self(reservation)
+    /// Reads how the `record` of `nonce_id`, whose client has received `reservation`, has ended.
+    pub(crate) fn start(
+        nonce_id: &str,
+        record: &ReservationRecord,
+        reservation: Reservation,
+        commands: &mut Commands,
+    ) -> Self {
+        Self(reservation, ConsumptionAccess::start(&nonce_id.into(), record, None, None, commands))
     }
 
     pub(crate) fn handle_reply(
-        &self,
+        &mut self,
         nonce_id: &str,
         reply: StoreReply,
-    ) -> Result<Answer, CallError> {
-        if reply.is_expired() {
-            return Err(report_deletion(nonce_id));
-        }
-        match reply.decode_read::<ConsumptionRecord>()?.map(|record| record.consumption) {
-            Some(Consumption::Lost(path)) => {
+        commands: &mut Commands,
+    ) -> Step<Answer> {
+        match self.1.handle_reply(reply, commands)? {
+            None => Ok(None),
+            Some(Resolution::Deleted) => Err(report_deletion(nonce_id)),
+            Some(Resolution::Ended(Consumption::Lost(path))) => {
                 let culprit =
                     Culprit::new(path.split('/').map(String::from).collect(), Reason::NonceLost);
                 let summary = "the nonce of this ID is lost; reserve another under a new ID";
                 Err(CallError::blame_culprits(ErrorCode::NonceLost, summary, vec![culprit]))
             }
-            // A client's own call has caused these endings, and needs the nonce to verify its session.
-            None | Some(Consumption::Released | Consumption::Session(_)) => {
-                Ok(Answer::Reservation(self.0))
-            }
+            // A client's own call has caused the other endings, and needs the nonce to verify its session.
+            Some(_) => Ok(Some(Answer::Reservation(self.0))),
         }
     }
 }

@@ -11,15 +11,17 @@ use std::time::Instant;
 
 use nestsig_records::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
 use nestsig_records::records::{
-    Consumption, ConsumptionRecord, ReservationRecord, SessionRecord, encode_key, encode_record,
+    Consumption, ConsumptionRecord, ReservationRecord, encode_key, encode_record,
 };
 use nestsig_wire::{AttemptId, NonceState};
 
 use super::cancellation_log::Cancellation;
+use super::consumption::{ConsumptionAccess, Resolution};
+use super::holder_failure::Loss;
 use super::{report_deletion, restore_reservation};
 use crate::access::{authorize_release, authorize_reservation};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
-use crate::task::{CheckResult, Command, Commands, Counter, Event, Step, Task, TreeCommand};
+use crate::task::{Command, Commands, Counter, Event, Step, Task, TreeCommand};
 use crate::trees::{Tree, Trees};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,21 +30,18 @@ pub(crate) enum Intent {
     Release,
 }
 
-#[derive(Clone)]
 enum State {
     Querying,
-    /// This subtree has lost its part. A check asks it for the path to the responsible node.
-    Diagnosing(Arc<str>),
-    /// It follows the signers' answer. A session writes its consumption before it signs, so a nonce
-    /// that is being used is never mistaken for a lost one. It names the subtree that lacks its part, if any.
-    ReadingConsumption(NonceState, Option<Arc<str>>),
+    /// It follows the holders' answer, since they lose their parts to a cancellation only after the ending is recorded.
+    Reading(NonceState, ConsumptionAccess),
+    /// A check confirms the loss that the query has found, and names the responsible node.
+    Checking,
+    /// It gives a peer coordinator time to record the signature that explains this loss.
+    AwaitingPeer(Consumption),
     /// Records a release or a loss, unless the reservation has already ended.
-    Ending,
-    /// The coordinator that ran the consuming session may have stopped before its cancellation
-    /// reached the signers. Once that session is recorded or has expired, it is safe to cancel again.
-    ReadingSession(ReservationState),
-    /// That session has no record. From now on, a holder that blocks its takeover ends it.
-    RecordingLateRelease(ReservationState),
+    Ending(ConsumptionAccess),
+    /// This session has claimed the nonce, and has no record. Only the finished record ends the reservation.
+    Finishing(Arc<str>),
     /// The ID has expired, which this error says. The store refuses its record, but logs its cancellation.
     LoggingCancellation(CallError),
 }
@@ -79,88 +78,86 @@ impl Task for ReservationCall {
                 None => record.reservation,
             };
             let tree_name = tree.as_ref().map(|tree| tree.name.clone());
-            Ok(Answer::ReservationState(reservation, state, (tree_name, record.channel)))
+            Ok(Some(Answer::ReservationState(reservation, state, (tree_name, record.channel))))
+        };
+        let (state, resolution) = match (&mut self.state, event) {
+            (State::Querying, Event::Queried(nonce_state)) => {
+                self.read_consumption(nonce_state, &record, commands);
+                return Ok(None);
+            }
+            (State::Checking, Event::Checked(None)) => {
+                self.read_consumption(NonceState::Unknown, &record, commands);
+                return Ok(None);
+            }
+            (State::Checking, Event::Checked(Some(Loss { culprit, is_provisional }))) => {
+                let delay = (self.origin.round_deadline - now) / 2 * u32::from(is_provisional);
+                commands.push(Command::SetTimer(now + delay));
+                self.state = State::AwaitingPeer(Consumption::from_lost_path(&culprit.path));
+                return Ok(None);
+            }
+            (State::AwaitingPeer(loss), Event::TimerFired) => {
+                let loss = loss.clone();
+                self.end_reservation(loss, &record, commands);
+                return Ok(None);
+            }
+            (State::Reading(state, access), Event::Stored(reply)) => {
+                (*state, access.handle_reply(reply, commands)?)
+            }
+            (State::Ending(access), Event::Stored(reply)) => {
+                (NonceState::Unknown, access.handle_reply(reply, commands)?)
+            }
+            (State::Finishing(session_id), Event::Stored(reply)) if reply.get_error().is_none() => {
+                let finished = record.create_finished();
+                finish_reservation(tree.as_ref(), &self.nonce_id, &finished, true, commands);
+                return create_answer(ReservationState::Consumed(session_id.to_string()));
+            }
+            (State::Finishing(_), Event::Stored(reply)) => {
+                return reply.decode_write::<ReservationRecord>().map(|_| None);
+            }
+            _ => return Ok(None),
         };
         let discard_nonce = |commands: &mut Commands| {
             let (finished, is_stored) = (record.create_finished(), record.is_finished());
             finish_reservation(tree.as_ref(), &self.nonce_id, &finished, is_stored, commands);
         };
-        match (self.state.clone(), event) {
-            (State::Querying, Event::Queried(nonce_state, subtree)) => {
-                self.read_consumption(nonce_state, subtree, commands)
-            }
-            (State::ReadingConsumption(_, Some(subtree)), Event::Stored(reply))
-                if reply.is_absent() =>
-            {
-                let deadline = now + (self.origin.round_deadline - now) / 2;
-                commands.extend(
-                    tree.map(|tree| TreeCommand::DiagnoseLoss(tree, record, deadline).into()),
-                );
-                self.state = State::Diagnosing(subtree);
-            }
-            (State::Diagnosing(subtree), Event::Checked(result)) => {
-                let loss = match result {
-                    CheckResult::Lost(_, loss) => loss,
-                    _ => Consumption::Lost(subtree),
-                };
-                let loss = ConsumptionRecord::new(loss, record.attempt_id, self.origin.unix_time);
-                self.end_reservation(&loss, &record, commands)
-            }
-            (State::ReadingConsumption(nonce_state, None), Event::Stored(reply))
-                if reply.is_absent() =>
-            {
-                match nonce_state {
-                    // Retention has deleted both records since the first read.
-                    _ if record.is_finished() => return Err(report_deletion(&self.nonce_id)),
-                    _ if self.intent == Intent::Release => {
-                        let release = ConsumptionRecord::create_release(self.origin.unix_time);
-                        self.end_reservation(&release, &record, commands)
-                    }
-                    NonceState::Live => return create_answer(ReservationState::Live).map(Some),
-                    _ => return create_answer(ReservationState::Unknown).map(Some),
-                }
-            }
-            (State::ReadingConsumption(..) | State::Ending, Event::Stored(reply)) => {
-                if reply.is_expired() {
-                    discard_nonce(commands);
-                    return Err(report_deletion(&self.nonce_id));
-                }
-                let stored: ConsumptionRecord = reply.decode_write()?;
-                let state = describe_consumption(&stored);
-                if let Consumption::Session(session_id) = &stored.consumption {
-                    if self.intent == Intent::Query || record.is_finished() {
-                        commands.push(Command::Answer(Box::new(create_answer(state.clone()))));
-                    }
-                    commands.push(StoreRequest::read_record::<SessionRecord>(session_id).into());
-                    self.state = State::ReadingSession(state);
-                    return Ok(None);
-                }
+        let is_release = self.intent == Intent::Release;
+        match (resolution, state, tree.clone()) {
+            (None, ..) => {}
+            (Some(Resolution::Deleted), ..) => {
                 discard_nonce(commands);
+                return Err(report_deletion(&self.nonce_id));
+            }
+            (Some(Resolution::Ended(consumption)), ..) => {
+                discard_nonce(commands);
+                let state = describe_consumption(consumption);
                 if state == ReservationState::Lost && !record.is_finished() {
                     commands.push(Command::Count(Counter::LostReservations));
                 }
-                return create_answer(state).map(Some);
+                return create_answer(state);
             }
-            (State::ReadingSession(state), Event::Stored(reply)) => {
-                if reply.is_expired() || reply.decode_read::<SessionRecord>()?.is_some() {
-                    discard_nonce(commands);
-                } else if self.intent == Intent::Release {
-                    let id = ConsumptionRecord::format_late_release_id(&self.nonce_id);
-                    let release = ConsumptionRecord::create_release(self.origin.unix_time);
-                    commands.push(StoreRequest::insert_record(&id, &release).into());
-                    self.state = State::RecordingLateRelease(state);
-                    return Ok(None);
-                }
-                return create_answer(state).map(Some);
+            (Some(Resolution::Claimed(session_id)), ..) if is_release => {
+                let finished = record.create_finished();
+                commands.push(StoreRequest::erase_record(&self.nonce_id, &finished).into());
+                self.state = State::Finishing(session_id);
             }
-            (State::RecordingLateRelease(state), Event::Stored(reply)) => {
-                return reply
-                    .get_error()
-                    .cloned()
-                    .map_or_else(|| create_answer(state), Err)
-                    .map(Some);
+            (Some(Resolution::Claimed(session_id)), ..) => {
+                return create_answer(ReservationState::Consumed(session_id.to_string()));
             }
-            _ => {}
+            (Some(Resolution::Open), ..) if is_release => {
+                self.end_reservation(Consumption::Released, &record, commands)
+            }
+            (Some(Resolution::Open), NonceState::Live, _) => {
+                return create_answer(ReservationState::Live);
+            }
+            (Some(Resolution::Open), NonceState::Lost, Some(tree)) => {
+                let deadline = now + (self.origin.round_deadline - now) / 2;
+                let record = record.clone();
+                commands.push(
+                    TreeCommand::Check { tree, record, deadline, is_for_session: false }.into(),
+                );
+                self.state = State::Checking;
+            }
+            (Some(Resolution::Open), ..) => return create_answer(ReservationState::Unknown),
         }
         Ok(None)
     }
@@ -218,7 +215,7 @@ impl ReservationCall {
         match (record.is_finished(), self.intent, tree.clone()) {
             (false, Intent::Query, Some(tree)) => commands
                 .push(TreeCommand::Query(tree, record.clone(), self.origin.round_deadline).into()),
-            _ => self.read_consumption(NonceState::Unknown, None, commands),
+            _ => self.read_consumption(NonceState::Unknown, &record, commands),
         }
         self.reservation = Some((tree, record));
         Ok(())
@@ -227,22 +224,27 @@ impl ReservationCall {
     fn read_consumption(
         &mut self,
         nonce_state: NonceState,
-        subtree: Option<Arc<str>>,
+        record: &ReservationRecord,
         commands: &mut Commands,
     ) {
-        commands.push(StoreRequest::read_record::<ConsumptionRecord>(&self.nonce_id).into());
-        self.state = State::ReadingConsumption(nonce_state, subtree);
+        let access = ConsumptionAccess::start(&self.nonce_id, record, None, None, commands);
+        self.state = State::Reading(nonce_state, access);
     }
 
     fn end_reservation(
         &mut self,
-        ending: &ConsumptionRecord,
+        ending: Consumption,
         record: &ReservationRecord,
         commands: &mut Commands,
     ) {
-        let cancellation = Some(Cancellation::new(&self.nonce_id, record));
-        commands.push(StoreRequest::insert_ending(&self.nonce_id, ending, cancellation).into());
-        self.state = State::Ending;
+        let proposal = Some(ConsumptionRecord::new(ending, self.origin.unix_time));
+        self.state = State::Ending(ConsumptionAccess::start(
+            &self.nonce_id,
+            record,
+            None,
+            proposal,
+            commands,
+        ));
     }
 }
 
@@ -273,8 +275,8 @@ pub(crate) fn list_cancel_commands(
     attempt.into_iter().chain([TreeCommand::CancelFamily { tree: tree.cloned(), owner, nonce_id }])
 }
 
-fn describe_consumption(record: &ConsumptionRecord) -> ReservationState {
-    match &record.consumption {
+fn describe_consumption(consumption: Consumption) -> ReservationState {
+    match consumption {
         Consumption::Released => ReservationState::Released,
         Consumption::Session(session_id) => ReservationState::Consumed(session_id.to_string()),
         Consumption::Lost(_) => ReservationState::Lost,

@@ -1,6 +1,5 @@
 //! Executes the tasks' commands to the tree: it decides when each gets its round, and whom it names.
 
-use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,7 +9,6 @@ use nestsig_node::control::admission::{Admission, Blocker, Removal, Stage, Stage
 use nestsig_node::control::hedging::{HedgeRequest, Hedging, HedgingPolicy, Load};
 use nestsig_node::control::margins::{MIN_BLAME_TIMEOUT, MIN_RETRY_TIMEOUT, compute_tree_timeout};
 use nestsig_node::fanout::ChildId;
-use nestsig_node::token_bucket::TokenBucket;
 use nestsig_records::call::{
     CallError, ChildStatus, Culprit, CulpritReason, DEFAULT_TIMEOUT, ErrorCode, ReplicaStatus,
     TaskId,
@@ -18,7 +16,6 @@ use nestsig_records::call::{
 use nestsig_wire::AttemptId;
 use nestsig_wire::machine::Metric;
 use nestsig_wire::report::{AuditSecretKey, Reason};
-use nestsig_wire::reservation_id::TAKEOVER_MARKER;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -31,6 +28,7 @@ use crate::blame::stall_traces::StallTraces;
 use crate::blame::{Blame, Inquiry, LeaderState, Suspicion};
 use crate::config::CoordinatorConfig;
 use crate::reservation::commitment::{AttemptKey, restore_nonces};
+use crate::reservation::holder_failure::HolderFailure;
 use crate::reservation::queries::{Query, QueryKind};
 use crate::session::attempt::SessionRequest;
 use crate::task::{Demand, Denial, Event, Need, TreeCommand};
@@ -45,10 +43,8 @@ const MAX_PROMPT_FLOW_COUNT: usize = 64;
 const MAX_HEDGED_LATENCY: Duration = Duration::from_millis(150);
 /// A reservation with less time than this uses all of it for one round.
 const MIN_SPLIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The diagnoses of losses share an attempt ID for this long, so that equal ones share their sealed reports.
-const DIAGNOSIS_ID_LIFETIME: Duration = Duration::from_secs(1);
-/// Each trace costs a sealed report per level. The other stalled attempts share what these find.
-const MAX_TRACE_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
+/// Checks share an attempt ID for this long, so that equal losses share their sealed reports.
+const CHECK_ID_LIFETIME: Duration = Duration::from_secs(1);
 /// Stands for a probe where a task's ID is expected. No task has it.
 const PROBE_ID: TaskId = 0;
 /// The same for a sample of the retryable failures.
@@ -73,8 +69,7 @@ pub(crate) struct Dispatcher {
     probes: Probes,
     pub(crate) stall_traces: StallTraces,
     /// With its expiry.
-    diagnosis_id: Option<(AttemptId, Instant)>,
-    traces: TokenBucket,
+    check_id: Option<(AttemptId, Instant)>,
     sweep_at: Option<Instant>,
     attempt_key: AttemptKey,
     rng: ChaCha20Rng,
@@ -100,8 +95,7 @@ impl Dispatcher {
             blockers: BlockerHistory::default(),
             probes: Probes::default(),
             stall_traces: StallTraces::default(),
-            diagnosis_id: None,
-            traces: TokenBucket::default(),
+            check_id: None,
             sweep_at: None,
             attempt_key: AttemptKey::new(audit_key),
             rng: ChaCha20Rng::from_seed(seed),
@@ -139,37 +133,14 @@ impl Dispatcher {
                 let purpose = Purpose::Attempt(attempt, nonces);
                 self.rounds.submit_round(now, Round::new(id, purpose, tree, attempt_id, deadline));
             }
-            TreeCommand::SendClaimed(attempt, nonces, deadline) => {
-                let (tree, attempt_id) = (attempt.request.tree.clone(), attempt.id);
-                let purpose = Purpose::Attempt(attempt, nonces);
-                self.rounds.submit_round(now, Round::new(id, purpose, tree, attempt_id, deadline));
-            }
-            TreeCommand::FindAwaitedChild => self.rounds.overdue_ids.extend([id]),
-            TreeCommand::Check { request, record, deadline, is_takeover } => {
-                let (tree, mut attempt_id) = (request.tree.clone(), self.draw_attempt_id());
-                if is_takeover {
-                    attempt_id[..TAKEOVER_MARKER.len()].copy_from_slice(&TAKEOVER_MARKER);
-                }
-                let kind = QueryKind::Check(attempt_id, Some(request));
+            TreeCommand::Check { tree, record, deadline, is_for_session } => {
+                let kind =
+                    QueryKind::Check { attempt_id: self.renew_check_id(now), is_for_session };
                 self.submit_query(now, Query { id, tree, record, queued_at: now, deadline, kind })
             }
-            TreeCommand::DiagnoseLoss(tree, record, deadline) => {
-                let kind = QueryKind::Check(self.renew_diagnosis_id(now), None);
-                self.submit_query(now, Query { id, tree, record, queued_at: now, deadline, kind })
-            }
-            TreeCommand::Trace(tree, record, attempt_id, deadline) => {
-                if self.traces.take_token(now, MAX_TRACE_RATE) {
-                    let kind = QueryKind::Trace(attempt_id);
-                    self.submit_query(
-                        now,
-                        Query { id, tree, record, queued_at: now, deadline, kind },
-                    )
-                }
-            }
-            TreeCommand::Probe(tree, child_id, timeout) => {
-                if self.rounds.fanout.count_nonces(child_id) == 0 {
-                    self.start_probe(now, tree, child_id, timeout);
-                }
+            TreeCommand::RemoveReplies(tree, record) => {
+                let nonces = restore_nonces(self.rounds.fanout.replicas(), &tree, &record);
+                self.rounds.fanout.remove_kept_replies(&nonces.unwrap_or_default())
             }
             TreeCommand::ReturnNonces(nonces) => {
                 self.rounds.slots.release_slots(now, id, 1);
@@ -294,16 +265,28 @@ impl Dispatcher {
         }
     }
 
-    /// Tells the task `id` and the other calls what its trace has found. That is never a verdict.
-    pub(crate) fn finish_trace(&mut self, id: TaskId, suspicion: Option<Suspicion>) {
-        let Some(suspicion) = suspicion else { return };
+    /// Notes what the trace of a stalled child has found. That is never a verdict.
+    pub(crate) fn finish_trace(&mut self, suspicion: Suspicion) {
         let culprit = Culprit::new(suspicion.culprit.path.clone(), CulpritReason::Late);
-        let suspicion = Suspicion { culprit, is_verdict: false, ..suspicion };
-        if id == STALL_TRACE_ID {
-            return self.diagnoses.record_stall(suspicion);
+        self.diagnoses.record_stall(Suspicion { culprit, is_verdict: false, ..suspicion });
+    }
+
+    /// Tells the task `id` of `failure`, whose report has been opened as `suspicion`. The calls that wait behind
+    /// its attempt share the path of a late node.
+    pub(crate) fn finish_holder_failure(
+        &mut self,
+        now: Instant,
+        id: TaskId,
+        failure: &HolderFailure,
+        suspicion: Option<Suspicion>,
+    ) {
+        if let Some(late) =
+            suspicion.as_ref().filter(|found| found.culprit.reason == CulpritReason::Late)
+        {
+            self.diagnoses.record_suspicion(late, false);
         }
-        self.diagnoses.record_suspicion(&suspicion, false);
-        self.rounds.events.push_back((id, Event::Traced(Some(suspicion.culprit))));
+        let event = failure.create_event(now, suspicion, self.rounds.fanout.replicas());
+        self.rounds.events.push_back((id, event));
     }
 
     /// Returns the culprit of the repeat `request`, which has waited for `leader`. A round of the leader that has
@@ -318,13 +301,11 @@ impl Dispatcher {
         let min_wait = (now - opened_at) / 2;
         let awaited = leader.wait.filter(|(started_at, _)| now - *started_at >= min_wait);
         let child_id = match (awaited, leader.shared_culprit) {
-            (Some((_, id)), Some(Some(shared)))
-                if *shared.path[0] == **replicas.get_child_name(id) =>
-            {
+            (Some((_, id)), Some(shared)) if *shared.path[0] == **replicas.get_child_name(id) => {
                 return Some(shared);
             }
             (Some((_, id)), _) => id,
-            (None, Some(shared)) => return shared,
+            (None, Some(shared)) => return Some(shared),
             (None, None) => self.find_stalled_child(now, request, min_wait).or(leader.suspect)?,
         };
         Some(self.diagnoses.name_late_subtree(child_id, opened_at..now, None, replicas))
@@ -493,8 +474,7 @@ impl Dispatcher {
         let is_too_late = remaining < min_timeout
             || remaining < half_timeout
                 && remaining < self.rounds.fanout.estimate_min_latency(&tree.child_ids);
-        // The attempt with a reserved nonce has its own timeout.
-        if is_too_late && !matches!(need, Need::ReservedNonce(_)) {
+        if is_too_late {
             return self.deny_slot(id, self.explain_expiry(now, &applicant.demand, child_id));
         }
         if let Some(child_id) = child_id.filter(|_| remaining < half_timeout) {
@@ -513,13 +493,13 @@ impl Dispatcher {
                 }
             }
             Need::ReservedNonce(record) => {
-                let replicas = self.rounds.fanout.replicas();
-                let nonces = match restore_nonces(replicas, tree, record) {
-                    Some(nonces) if replicas.find_unreachable_holder(&nonces).is_none() => nonces,
-                    _ => return self.deny_slot(id, Denial::Unreachable),
+                let Some(nonces) = restore_nonces(self.rounds.fanout.replicas(), tree, record)
+                else {
+                    return self.deny_slot(id, Denial::Expired(None));
                 };
+                let latency = self.rounds.fanout.estimate_min_latency(&tree.child_ids);
                 self.rounds.slots.take_slot(now, &applicant);
-                self.rounds.events.push_back((id, Event::Granted(nonces, Duration::ZERO)));
+                self.rounds.events.push_back((id, Event::Granted(nonces, latency)));
             }
             Need::Reservation { nonce_id, channel } => {
                 // Without a queue, the first round leaves time for another, which avoids a stalled replica.
@@ -598,11 +578,10 @@ impl Dispatcher {
         }
     }
 
-    fn renew_diagnosis_id(&mut self, now: Instant) -> AttemptId {
-        let current = self.diagnosis_id.filter(|(_, expires_at)| now < *expires_at);
-        let current =
-            current.unwrap_or_else(|| (self.draw_attempt_id(), now + DIAGNOSIS_ID_LIFETIME));
-        self.diagnosis_id.insert(current).0
+    fn renew_check_id(&mut self, now: Instant) -> AttemptId {
+        let current = self.check_id.filter(|(_, expires_at)| now < *expires_at);
+        let current = current.unwrap_or_else(|| (self.draw_attempt_id(), now + CHECK_ID_LIFETIME));
+        self.check_id.insert(current).0
     }
 
     fn submit_query(&mut self, now: Instant, query: Query) {
@@ -614,12 +593,8 @@ impl Dispatcher {
     fn serve_queries(&mut self, now: Instant, is_sweep_due: bool) {
         if is_sweep_due {
             let counts = self.rounds.fanout.count_unanswered_requests();
-            let count_queries = |id: &&ChildId| counts[Stage::Querying(**id).get_index()];
             for (query, ..) in self.queries.remove_overdue(now, self.rounds.slots.get_shares()) {
-                let awaited = query.tree.child_ids.iter().filter(|id| count_queries(id) > 0);
-                let name = (awaited.max_by_key(count_queries))
-                    .map(|id| &**self.rounds.fanout.replicas().get_child_name(*id));
-                self.rounds.events.extend(query.create_unanswered_event(name));
+                self.rounds.events.push_back(query.create_unanswered_event());
             }
             self.list_children()
                 .for_each(|id| self.rounds.slots.set_unanswered_counts(id, &counts));
@@ -651,18 +626,13 @@ impl Dispatcher {
         }
         due_probes.sort_by_key(|(due_at, timeout, ..)| (*due_at, *timeout));
         for (_, timeout, child_id, tree) in due_probes {
-            self.start_probe(now, tree, child_id, timeout);
-        }
-    }
-
-    /// Starts a probe for calls that give `tree` this `timeout`, if one is due.
-    fn start_probe(&mut self, now: Instant, tree: Arc<Tree>, child_id: ChildId, timeout: Duration) {
-        if self.probes.start_probe(now, child_id, tree.id) {
-            let latency = self.rounds.fanout.estimate_min_latency(&[child_id]);
-            let deadline = now + compute_probe_timeout(timeout, latency);
-            let (purpose, attempt_id) = (Purpose::Probe(child_id), self.draw_attempt_id());
-            self.rounds
-                .submit_round(now, Round::new(PROBE_ID, purpose, tree, attempt_id, deadline));
+            if self.probes.start_probe(now, child_id, tree.id) {
+                let latency = self.rounds.fanout.estimate_min_latency(&[child_id]);
+                let deadline = now + compute_probe_timeout(timeout, latency);
+                let (purpose, attempt_id) = (Purpose::Probe(child_id), self.draw_attempt_id());
+                self.rounds
+                    .submit_round(now, Round::new(PROBE_ID, purpose, tree, attempt_id, deadline));
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Runs rounds on the tree, and turns their outcomes into events.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,18 +17,15 @@ use rustc_hash::FxHashSet;
 use super::slots::{RoundPermit, Slots};
 use crate::blame::stall_traces::StallTrace;
 use crate::blame::{Evidence, Inquiry, RoundWait};
-use crate::reservation::check::FailedCheck;
 use crate::reservation::commitment::{Commitment, HeldCommitments, create_parts, restore_nonces};
+use crate::reservation::holder_failure::HolderFailure;
 use crate::reservation::queries::{Query, QueryKind};
-use crate::session::attempt::Attempt;
-use crate::task::{CheckResult, Event};
+use crate::session::attempt::{Attempt, SessionRequest};
+use crate::task::Event;
 use crate::trees::Tree;
 
 /// A round waits for a batch for at most this part of its time.
 const MAX_HOLD_DIVISOR: u32 = 8;
-
-/// The attempt with a reserved nonce is sent only with this much time left.
-pub(crate) const MIN_CLAIMED_ROUND_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What a round is for.
 pub(crate) enum Purpose {
@@ -81,28 +78,24 @@ pub(crate) struct Rounds {
     pub(crate) failure_samples: Vec<(Arc<Tree>, Box<Evidence>)>,
     /// The trees of which one such report is being opened.
     pub(crate) sampled_trees: FxHashSet<TreeId>,
-    /// The checks that await the job that opens their reports.
-    pub(crate) failed_checks: Vec<(TaskId, FailedCheck)>,
+    /// The attempts and checks of reserved nonces that await the job that opens their reports.
+    pub(crate) holder_failures: Vec<(TaskId, HolderFailure)>,
     /// The traces that have found a delay, and await the job that opens their reports.
     pub(crate) finished_traces: Vec<(TaskId, Inquiry)>,
-    /// The tasks that have asked for [`Event::Awaiting`].
-    pub(crate) overdue_ids: BTreeSet<TaskId>,
     /// The rounds that wait for the next batch, which costs far less than frames of their own.
     held_rounds: Vec<Round>,
-    /// Whether an attempt with pooled nonces was sent in this step.
+    /// Whether an attempt was sent in this step.
     has_sent_batch: bool,
     /// When they stop waiting.
     held_until: Option<Instant>,
 }
 
 impl Rounds {
-    /// Starts `round` in the slot that its task holds. A batch consists of attempts with pooled nonces, and
+    /// Starts `round` in the slot that its task holds. A batch consists of attempts, and
     /// a task's other rounds wait for the next one.
     pub(crate) fn submit_round(&mut self, now: Instant, round: Round) {
         match &round.purpose {
-            Purpose::Attempt(attempt, _) if attempt.request.call.nonce_id.is_none() => {
-                self.has_sent_batch = true
-            }
+            Purpose::Attempt(..) => self.has_sent_batch = true,
             Purpose::Probe(_) => {}
             _ => {
                 let latest_start = now + (round.header.deadline - now) / MAX_HOLD_DIVISOR;
@@ -143,7 +136,7 @@ impl Rounds {
     pub(crate) fn start_query(&mut self, now: Instant, query: Query) {
         let nonces = restore_nonces(self.fanout.replicas(), &query.tree, &query.record);
         let Some(nonces) = nonces.filter(|_| now < query.deadline) else {
-            return self.events.extend(query.create_unanswered_event(None));
+            return self.events.push_back(query.create_unanswered_event());
         };
         let (flow, Query { id, tree, record, deadline, kind, .. }) = (query.get_flow_key(), query);
         let permit = Some(self.slots.add_round(now, flow, &tree, Stage::Querying));
@@ -157,16 +150,9 @@ impl Rounds {
                 let round = create_round(Purpose::Query, record.attempt_id);
                 self.fanout.start_query(now, deadline, &nonces, round)
             }
-            QueryKind::Check(check_id, request) => {
-                let round = create_round(Purpose::Check, check_id);
-                let context = request.map(|request| request.create_context());
-                self.fanout.start_check(now, round.header, &nonces, context, round)
-            }
-            QueryKind::Trace(attempt_id) => {
-                let round = create_round(Purpose::Trace, attempt_id);
-                let is_attempt =
-                    |other: &Round| other.id == id && matches!(other.purpose, Purpose::Attempt(..));
-                self.fanout.start_trace(now, round.header, &nonces, is_attempt, round)
+            QueryKind::Check { attempt_id, .. } => {
+                let round = create_round(Purpose::Check, attempt_id);
+                self.fanout.start_check(now, round.header, &nonces, round)
             }
         }
     }
@@ -192,20 +178,8 @@ impl Rounds {
             started_at: now,
             ..Round::new(id, Purpose::Trace, tree, attempt_id, trace.deadline)
         };
-        self.fanout.forward_trace(now, round.header, peer, round);
+        self.fanout.start_trace(now, round.header, peer, round);
         true
-    }
-
-    /// Tells each of `overdue_ids` which child its round waits for.
-    pub(crate) fn report_awaited_children(&mut self) {
-        if self.overdue_ids.is_empty() {
-            return;
-        }
-        let ids = std::mem::take(&mut self.overdue_ids);
-        let rounds = self.fanout.list_awaited_children().filter(|(round, _)| {
-            matches!(round.purpose, Purpose::Attempt(..)) && ids.contains(&round.id)
-        });
-        self.events.extend(rounds.map(|(round, child_id)| (round.id, Event::Awaiting(child_id))));
     }
 
     /// Lists the unfinished attempts and checks.
@@ -243,16 +217,11 @@ impl Rounds {
                     self.score_attempt(&attempt, false);
                     self.events.push_back((id, Event::Answered(attempt, signed)));
                 }
-                (Outcome::Unsent(..), _) => self.events.push_back((id, Event::Unsent)),
-                (Outcome::Queried(..), Purpose::Check) => {
-                    self.events.push_back((id, Event::Checked(CheckResult::Ready)))
+                (Outcome::Queried(_), Purpose::Check) => {
+                    self.events.push_back((id, Event::Checked(None)))
                 }
-                (Outcome::Queried(..), Purpose::Trace) => {
-                    self.events.push_back((id, Event::Traced(None)))
-                }
-                (Outcome::Queried(state, subtree), _) => {
-                    self.events.push_back((id, Event::Queried(state, subtree)))
-                }
+                (Outcome::Queried(_), Purpose::Trace) => {}
+                (Outcome::Queried(state), _) => self.events.push_back((id, Event::Queried(state))),
                 (Outcome::Committed(nonces), Purpose::Reservation { channel }) => {
                     let parts = create_parts(self.fanout.replicas(), &nonces);
                     let commitment = Commitment { attempt_id, tree, channel, parts };
@@ -277,18 +246,20 @@ impl Rounds {
         });
     }
 
-    /// Quarantines the `peers` that sent wrong partial signatures for `attempt`, and returns its event.
+    /// Quarantines the `peers` that sent wrong partial signatures for the `attempt` of the task `id`, and fails that.
     pub(crate) fn reject_signatures(
         &mut self,
         now: Instant,
+        id: TaskId,
         attempt: &Attempt,
         peers: &[PeerId],
-    ) -> Event {
-        let (fault, tree) = (self.fanout.blame_invalid_peers(now, peers), &attempt.request.tree);
-        Event::Failed(
-            attempt.number,
-            Evidence::new(fault, attempt.id, tree, self.fanout.replicas(), now..now),
-        )
+    ) {
+        let (mut fault, request) = (self.fanout.blame_invalid_peers(now, peers), &attempt.request);
+        // No sibling can replace the holder of a reserved nonce.
+        fault.is_retryable &= request.call.nonce_id.is_none();
+        let evidence =
+            Evidence::new(fault, attempt.id, &request.tree, self.fanout.replicas(), now..now);
+        self.fail_attempt(id, attempt, evidence);
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
@@ -303,13 +274,6 @@ impl Rounds {
         round.permit = self.slots.use_slot(now, round.id);
         round.started_at = now;
         match &mut round.purpose {
-            Purpose::Attempt(attempt, _)
-                if attempt.request.call.nonce_id.is_some()
-                    && round.header.deadline < now + MIN_CLAIMED_ROUND_TIMEOUT =>
-            {
-                round.permit.into_iter().for_each(|permit| self.slots.finish_round(permit));
-                self.events.push_back((round.id, Event::Unsent))
-            }
             Purpose::Attempt(attempt, nonces) => {
                 let (context, nonces) = (attempt.create_context(), std::mem::take(nonces));
                 self.fanout.start_signing(now, round.header, nonces, context, round);
@@ -335,16 +299,27 @@ impl Rounds {
         }
     }
 
+    fn fail_attempt(&mut self, id: TaskId, attempt: &Attempt, evidence: Box<Evidence>) {
+        let SessionRequest { call, tree, origin, .. } = &*attempt.request;
+        if call.nonce_id.is_none() {
+            return self.events.push_back((id, Event::Failed(attempt.number, evidence)));
+        }
+        let (tree, opened_at) = (tree.clone(), origin.opened_at);
+        let inquiry = Inquiry { tree, opened_at, evidence: Some(evidence), blocker: None };
+        self.holder_failures.push((id, HolderFailure { inquiry, is_loss: false }));
+    }
+
     fn fail_round(&mut self, now: Instant, round: Round, fault: Fault, is_loss: bool) {
         let Round { id, purpose, tree, header, started_at, .. } = round;
         let period = started_at..now.min(header.deadline);
         let evidence =
             Evidence::new(fault, header.attempt_id, &tree, self.fanout.replicas(), period);
-        let (number, stage) = match &purpose {
-            Purpose::Attempt(attempt, _) => (attempt.number, evidence.child_id.map(Stage::Signing)),
+        let stage = match &purpose {
+            Purpose::Attempt(..) => evidence.child_id.map(Stage::Signing),
             &Purpose::Probe(child_id) => {
                 return self.finished_probes.push((child_id, tree, Some(evidence)));
             }
+            Purpose::Check if !is_loss => return self.events.push_back((id, Event::Checked(None))),
             Purpose::Check | Purpose::Trace => {
                 let inquiry = Inquiry {
                     tree,
@@ -355,12 +330,11 @@ impl Rounds {
                 if matches!(purpose, Purpose::Trace) {
                     return self.finished_traces.push((id, inquiry));
                 }
-                let check = FailedCheck { id: header.attempt_id, inquiry, is_loss };
-                return self.failed_checks.push((id, check));
+                return self.holder_failures.push((id, HolderFailure { inquiry, is_loss }));
             }
             _ => {
                 self.fanout.cancel_reservation(now, &tree.child_ids, header.attempt_id);
-                (0, evidence.child_id.map(Stage::Reserving))
+                evidence.child_id.map(Stage::Reserving)
             }
         };
         let has_expired = now - started_at > header.deadline - now;
@@ -397,6 +371,9 @@ impl Rounds {
             }
             _ => {}
         }
-        self.events.push_back((id, Event::Failed(number, evidence)));
+        match purpose {
+            Purpose::Attempt(attempt, _) => self.fail_attempt(id, &attempt, evidence),
+            _ => self.events.push_back((id, Event::Failed(0, evidence))),
+        }
     }
 }

@@ -1,7 +1,4 @@
 //! The slots that tasks hold in the windows of the children and of the coordinator's own stages.
-//!
-//! A session with a reserved nonce holds its slot while the store writes its claim. The windows are not sized for
-//! that latency, so as many pending claims as a stage delivers during it do not count as that stage's load.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -39,10 +36,6 @@ impl Waiter for Applicant {
         (self.demand.origin.opened_at, self.demand.origin.round_deadline)
     }
 
-    fn get_wait_start(&self) -> Instant {
-        self.demand.ready_at
-    }
-
     fn is_first(&self) -> bool {
         self.demand.is_first
     }
@@ -68,8 +61,6 @@ struct StageSlots {
     window: Window,
     /// The slots of rounds that are not yet sent.
     held_count: usize,
-    /// The slots whose sessions wait for the store to confirm a claim.
-    claim_count: usize,
     /// The requests at replicas that pooled nonces avoid. They are not in the window's load, since only a
     /// reserved nonce can queue behind them.
     avoided_count: usize,
@@ -81,10 +72,6 @@ pub(crate) struct Slots {
     stages: Vec<StageSlots>,
     /// The tasks that hold slots of rounds that are not yet sent, with their number.
     holders: FxHashMap<TaskId, (RoundPermit, usize)>,
-    /// The holders that wait for the store to confirm a claim, and since when.
-    claim_start_times: FxHashMap<TaskId, Instant>,
-    /// How long the latest sent attempt has waited for its claim.
-    claim_latency: Duration,
     shares: Shares,
 }
 
@@ -128,39 +115,10 @@ impl Slots {
         self.holders.entry(*id).or_insert((permit, 0)).1 += 1;
     }
 
-    /// Notes that the task `id` now waits for the store to confirm its claim, if it holds a slot.
-    pub(crate) fn record_claim_start(&mut self, now: Instant, id: TaskId) {
-        if let Some((permit, _)) = self.holders.get(&id)
-            && self.claim_start_times.insert(id, now).is_none()
-        {
-            for stage in permit.list_stages().chain([Stage::Arithmetic]) {
-                self.stages[stage.get_index()].claim_count += 1;
-            }
-        }
-    }
-
     /// Ends a slot that the task `id` holds, and returns the permit of its round. The slot stays in the load
     /// until the next [`Self::record_progress`], which counts the round if it was sent.
     pub(crate) fn use_slot(&mut self, now: Instant, id: TaskId) -> Option<RoundPermit> {
-        if let Some(started_at) = self.claim_start_times.get(&id) {
-            self.claim_latency = now - *started_at;
-            for stage in self.holders.get(&id)?.0.list_stages().chain([Stage::Arithmetic]) {
-                let StageSlots { window, claim_count, .. } = &mut self.stages[stage.get_index()];
-                if *claim_count >= window.get_load() {
-                    window.restart_busy_time(now);
-                }
-            }
-        }
-        self.remove_slot(now, id)
-    }
-
-    fn remove_slot(&mut self, now: Instant, id: TaskId) -> Option<RoundPermit> {
         let (permit, slot_count) = self.holders.remove(&id)?;
-        if self.claim_start_times.remove(&id).is_some() {
-            for stage in permit.list_stages().chain([Stage::Arithmetic]) {
-                self.stages[stage.get_index()].claim_count -= 1;
-            }
-        }
         permit.list_stages().for_each(|stage| self.stages[stage.get_index()].held_count -= 1);
         self[Stage::Arithmetic].add_load(now, -1);
         self.holders.extend((slot_count > 1).then(|| (id, (permit.clone(), slot_count - 1))));
@@ -170,7 +128,7 @@ impl Slots {
     /// Ends up to `max_count` of the slots that the task `id` holds, without sending their rounds.
     pub(crate) fn release_slots(&mut self, now: Instant, id: TaskId, max_count: usize) {
         for _ in 0..max_count {
-            let Some(permit) = self.remove_slot(now, id) else { return };
+            let Some(permit) = self.use_slot(now, id) else { return };
             self.finish_round(permit);
         }
     }
@@ -263,9 +221,8 @@ impl Slots {
         is_draining: bool,
     ) -> usize {
         let StageSlots { window, avoided_count, .. } = &self.stages[stage.get_index()];
-        let is_claim = matches!(demand.need, Need::ReservedNonce(_));
-        let load = window.get_load() - self.count_exempt_claims(stage, demand)
-            + if is_claim { *avoided_count } else { 0 };
+        let is_reserved = matches!(demand.need, Need::ReservedNonce(_));
+        let load = window.get_load() + if is_reserved { *avoided_count } else { 0 };
         let mut size = window.compute_size(compute_stage_horizon(stage, demand));
         let mut min_share = 0;
         if stage.get_child_id().is_some() {
@@ -278,17 +235,6 @@ impl Slots {
         let free_count = size.saturating_sub(load << usize::from(is_draining));
         let request_count = self.shares.count_free_requests(stage, flow_load);
         free_count.max(min_share.saturating_sub(flow_load)).min(request_count)
-    }
-
-    /// Returns the pending claims that do not count as load of `stage`: at most its deliveries in 1.5 times
-    /// `claim_latency`, and in half of the timeout of `demand`, since a stalled store may confirm them all at once.
-    fn count_exempt_claims(&self, stage: Stage, demand: &Demand) -> usize {
-        let StageSlots { window, claim_count, .. } = &self.stages[stage.get_index()];
-        if *claim_count == 0 {
-            return 0;
-        }
-        let period = (self.claim_latency * 3 / 2).min(demand.origin.get_tree_timeout() / 2);
-        (*claim_count).min((window.estimate_rate() * period.as_secs_f64()) as usize)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use nestsig_musig::{
     Contribution, PartialSignature, SessionKey, TopInput, TopSession, begin_top_sessions,
     complete_counterparty_signatures, complete_partial_signatures, complete_signatures,
@@ -13,8 +13,7 @@ use nestsig_records::call::{CallError, Origin, SignCall, TaskId};
 use nestsig_records::records::{PartialOutcome, ReservationRecord, SessionOutcome, SessionRecord};
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_wire::machine::PeerId;
-use nestsig_wire::progress::AttemptPrefix;
-use nestsig_wire::{AttemptId, SigningContext};
+use nestsig_wire::{AttemptId, Record, SigningContext};
 
 use crate::trees::Tree;
 use crate::validation::require_valid;
@@ -35,18 +34,6 @@ pub(crate) struct RequestKey {
 }
 
 impl SessionRequest {
-    /// Returns the part of an attempt's context that does not depend on its nonces.
-    pub(crate) fn create_context(&self) -> SigningContext {
-        SigningContext {
-            selector: self.call.selector,
-            message: self.call.message.clone(),
-            policy_data: self.call.policy_data.clone(),
-            nonce_path: Bytes::new(),
-            final_nonce_hint: None,
-            root_point: None,
-        }
-    }
-
     pub(crate) fn new(call: SignCall, tree: Arc<Tree>, origin: Origin) -> Self {
         Self { call, tree, origin, key: OnceLock::new() }
     }
@@ -100,18 +87,26 @@ pub(crate) fn derive_missing_keys<'a>(requests: impl Iterator<Item = &'a Session
     }
 }
 
-/// Returns the ID of the attempt on the reserved `nonce_id` that has the prefix of `attempt_id`. A claim's
-/// record keeps only that prefix, from which a successor needs the whole ID.
-pub(crate) fn derive_claimed_attempt_id(mut attempt_id: AttemptId, nonce_id: &str) -> AttemptId {
-    let (prefix, suffix) = attempt_id.split_at_mut(size_of::<AttemptPrefix>());
-    let hash = hash_parts("nestsig/claimed-attempt", &[prefix, nonce_id.as_bytes()]);
-    suffix.copy_from_slice(&hash[..suffix.len()]);
-    attempt_id
+/// Returns the ID of all attempts of `call` with the nonce of `reservation`. A signer logs only the first one that it
+/// signs, and the audit log of whichever coordinator records the result must name that.
+pub(crate) fn derive_reserved_attempt_id(
+    call: &SignCall,
+    reservation: &ReservationRecord,
+) -> AttemptId {
+    let mut selector = BytesMut::with_capacity(256);
+    call.selector.encode(&mut selector);
+    let hash = hash_parts(
+        "nestsig/reserved-attempt",
+        &[&reservation.attempt_id, &selector, &call.message],
+    );
+    std::array::from_fn(|index| hash[index])
 }
 
 /// An attempt whose session values are yet to be computed.
 pub(crate) struct NewAttempt {
     pub(crate) request: Arc<SessionRequest>,
+    /// A random one is drawn if it has none.
+    pub(crate) id: Option<AttemptId>,
     /// 1 for the first attempt of its session.
     pub(crate) number: usize,
     pub(crate) nonces: Vec<ChildNonce>,
@@ -130,7 +125,9 @@ impl Attempt {
             nonce_path: Bytes::copy_from_slice(self.top.nonce_path()),
             final_nonce_hint: Some(self.top.final_nonce()),
             root_point: self.top.root_point(),
-            ..self.request.create_context()
+            selector: self.request.call.selector,
+            message: self.request.call.message.clone(),
+            policy_data: self.request.call.policy_data.clone(),
         }
     }
 
@@ -164,18 +161,6 @@ pub(crate) fn prepare_attempts(
         top.map(|top| Box::new(Attempt { request, id: *id, number, top }))
     };
     batch.iter().zip(begin_sessions(&requests)).map(create_attempt).collect()
-}
-
-/// Returns for each of `batch` the error with which an attempt on that reservation would be rejected.
-pub(crate) fn validate_requests(
-    batch: &[(TaskId, Arc<SessionRequest>, Arc<ReservationRecord>)],
-) -> Vec<Result<(), CallError>> {
-    let requests: Vec<_> = (batch.iter())
-        .map(|(_, request, record)| {
-            (&**request, record.parts.iter().map(|part| part.contribution).collect())
-        })
-        .collect();
-    begin_sessions(&requests).into_iter().map(|top| top.map(drop)).collect()
 }
 
 fn begin_sessions(

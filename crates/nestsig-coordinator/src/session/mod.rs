@@ -7,6 +7,7 @@ pub(crate) mod erasure;
 pub(crate) mod final_read;
 pub(crate) mod lookup;
 pub(crate) mod pooled_attempts;
+pub(crate) mod reserved_attempts;
 pub(crate) mod retried_insertion;
 pub(crate) mod unknown_tree;
 
@@ -14,20 +15,26 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use nestsig_node::fanout::ChildId;
-use nestsig_records::call::{Answer, CallError, ErrorCode, ResultLogger};
+use nestsig_records::call::{Answer, CallError, ResultLogger};
 use nestsig_records::records::{ReservationRecord, SessionOutcome, SessionRecord, encode_key};
 
 use crate::blame::store_delay::StoreDelay;
 use crate::durability::store_queue::{StoreReply, StoreRequest};
-use crate::reservation::claim::{Claim, Conclusion};
 use crate::session::attempt::SessionRequest;
 use crate::session::final_read::FinalRead;
 use crate::session::lookup::{RecordReader, compute_digest_without_tree};
 use crate::session::pooled_attempts::PooledAttempts;
+use crate::session::reserved_attempts::ReservedAttempts;
 use crate::session::retried_insertion::RetriedInsertion;
 use crate::task::{Command, Commands, Counter, Event, Step, Task, TreeCommand};
 use crate::trees::{Trees, check_tree_access};
 use crate::validation::require_valid;
+
+enum Conclusion {
+    Decided(SessionOutcome),
+    /// An earlier run has recorded the session.
+    Found(Box<SessionRecord>),
+}
 
 enum State {
     /// It waits for [`Event::Started`].
@@ -42,14 +49,14 @@ enum State {
     /// It has no record, and waits for that of its reservation.
     ReadingReservation,
     Signing(PooledAttempts),
-    Claiming(Box<Claim>),
+    SigningReserved(Box<ReservedAttempts>),
     /// It needs its key, because it has ended without an attempt.
-    Deriving(Box<Conclusion>, Option<Box<Claim>>),
+    Deriving(Box<Conclusion>, Option<Box<ReservedAttempts>>),
     /// It records its result once the audit log has a line for it.
-    Logging(Box<SessionRecord>, Option<Box<Claim>>),
+    Logging(Box<SessionRecord>, Option<Box<ReservedAttempts>>),
     Recording,
-    /// A reserved nonce signs only once, so this is the only copy of its outcome.
-    RecordingClaim(Box<Claim>, Box<RetriedInsertion>),
+    /// Only the store's answer tells whether the holders must keep their replies.
+    RecordingReserved(Box<ReservedAttempts>, Box<RetriedInsertion>),
     Failing(FinalRead),
     Answering(Box<RecordReader>),
 }
@@ -118,45 +125,35 @@ impl Task for Session {
                 }
             }
             (State::Signing(attempts), event) => {
-                match attempts.handle_event(now, event, commands) {
-                    Ok(Some(outcome)) => {
-                        return self.conclude(Conclusion::Decided(outcome), commands);
-                    }
-                    Ok(None) => {}
-                    Err(error) => {
-                        let id = &self.request.call.session_id;
-                        self.state =
-                            State::Failing(FinalRead::start::<SessionRecord>(id, error, commands));
-                    }
-                }
+                let step = attempts.handle_event(now, event, commands);
+                return self.follow_attempts(step, commands);
             }
-            (State::Claiming(claim), event) => match claim.handle_event(now, event, commands) {
-                Ok(Some(conclusion)) => return self.conclude(conclusion, commands),
-                Ok(None) => {}
-                Err(error) => self.fail_claim(error, commands)?,
-            },
+            (State::SigningReserved(attempts), event) => {
+                let step = attempts.handle_event(now, event, commands);
+                return self.follow_attempts(step, commands);
+            }
             (State::Deriving(..), Event::KeyDerived) => {
-                let State::Deriving(conclusion, claim) =
+                let State::Deriving(conclusion, reserved) =
                     std::mem::replace(&mut self.state, State::Recording)
                 else {
                     unreachable!("the state was matched")
                 };
-                self.state = claim.map_or(State::Recording, State::Claiming);
+                self.state = reserved.map_or(State::Recording, State::SigningReserved);
                 return self.conclude(*conclusion, commands);
             }
-            (State::Logging(record, claim), Event::ResultLogged) => {
-                self.state = start_insertion(&self.request, record, claim.take(), commands);
+            (State::Logging(record, reserved), Event::ResultLogged) => {
+                self.state = start_insertion(&self.request, record, reserved.take(), commands);
             }
             (State::Recording, Event::Stored(reply)) => {
                 return self.answer_from_record(reply.decode_write()?, commands);
             }
-            (State::RecordingClaim(claim, insertion), event) => {
+            (State::RecordingReserved(reserved, insertion), event) => {
                 if let Some(reply) = insertion.handle_event(now, event, commands) {
                     if reply.is_expired() {
-                        claim.finish_reservation(None, commands);
+                        reserved.finish_reservation(None, commands);
                     }
                     let record: SessionRecord = reply.decode_write()?;
-                    claim.finish_reservation(Some(&record.outcome), commands);
+                    reserved.finish_reservation(Some(&record.outcome), commands);
                     return self.answer_from_record(record, commands);
                 }
             }
@@ -212,9 +209,9 @@ impl Session {
         let (request, call) = (self.request.clone(), &self.request.call);
         self.state = match (&call.nonce_id, self.reservation.take()) {
             (Some(nonce_id), Some(reply)) => {
-                match Claim::start(request, nonce_id, *reply, commands) {
-                    Ok(claim) => State::Claiming(Box::new(claim)),
-                    Err(error) => return self.fail_claim(error, commands),
+                match ReservedAttempts::start(request, nonce_id, *reply, commands) {
+                    Ok(attempts) => State::SigningReserved(Box::new(attempts)),
+                    Err(error) => self.start_final_read(error, commands),
                 }
             }
             (Some(_), None) => State::ReadingReservation,
@@ -234,20 +231,31 @@ impl Session {
         Ok(())
     }
 
-    /// Another run may have recorded this session before its reservation was deleted or its ID expired.
-    fn fail_claim(&mut self, error: CallError, commands: &mut Commands) -> Result<(), CallError> {
-        if !matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired) {
-            return Err(error);
+    fn follow_attempts(
+        &mut self,
+        step: Step<SessionOutcome>,
+        commands: &mut Commands,
+    ) -> Step<Answer> {
+        match step {
+            Ok(Some(outcome)) => return self.conclude(Conclusion::Decided(outcome), commands),
+            Ok(None) => {}
+            Err(error) => self.state = self.start_final_read(error, commands),
         }
-        let id = &self.request.call.session_id;
-        self.state = State::Failing(FinalRead::start::<SessionRecord>(id, error, commands));
-        Ok(())
+        Ok(None)
+    }
+
+    fn start_final_read(&self, error: CallError, commands: &mut Commands) -> State {
+        State::Failing(FinalRead::start::<SessionRecord>(
+            &self.request.call.session_id,
+            error,
+            commands,
+        ))
     }
 
     /// Records a decided outcome or answers from a record, once the key is derived.
     fn conclude(&mut self, conclusion: Conclusion, commands: &mut Commands) -> Step<Answer> {
-        let claim = match std::mem::replace(&mut self.state, State::Recording) {
-            State::Claiming(claim) => Some(claim),
+        let reserved = match std::mem::replace(&mut self.state, State::Recording) {
+            State::SigningReserved(reserved) => Some(reserved),
             _ => None,
         };
         let request = &self.request;
@@ -259,13 +267,12 @@ impl Session {
         };
         let Some(key) = request.get_key()? else {
             commands.push(Command::DeriveKey(request.clone()));
-            self.state = State::Deriving(Box::new(conclusion), claim);
+            self.state = State::Deriving(Box::new(conclusion), reserved);
             return Ok(None);
         };
         let record = match conclusion {
             Conclusion::Found(record) => return self.answer_from_record(*record, commands),
             Conclusion::Decided(outcome) => request.create_record(key, outcome),
-            Conclusion::Agreed(record) => *record,
         };
         if let SessionOutcome::Failed(culprits) | SessionOutcome::NonceLost(culprits) =
             &record.outcome
@@ -280,9 +287,9 @@ impl Session {
         self.state = match self.log_result.take_if(|_| record.outcome.has_result()) {
             Some(log_result) => {
                 commands.push(Command::LogResult(log_result));
-                State::Logging(Box::new(record), claim)
+                State::Logging(Box::new(record), reserved)
             }
-            None => start_insertion(request, &record, claim, commands),
+            None => start_insertion(request, &record, reserved, commands),
         };
         Ok(None)
     }
@@ -320,15 +327,15 @@ impl Session {
 fn start_insertion(
     request: &SessionRequest,
     record: &SessionRecord,
-    claim: Option<Box<Claim>>,
+    reserved: Option<Box<ReservedAttempts>>,
     commands: &mut Commands,
 ) -> State {
     let session_id = &request.call.session_id;
-    let Some(claim) = claim else {
+    let Some(reserved) = reserved else {
         commands.push(StoreRequest::insert_record(session_id, record).into());
         return State::Recording;
     };
-    let cancellation = claim.get_cancellation(&record.outcome);
+    let cancellation = reserved.get_cancellation(&record.outcome);
     let request = StoreRequest::insert_ending(session_id, record, cancellation);
-    State::RecordingClaim(claim, Box::new(RetriedInsertion::start_request(request, commands)))
+    State::RecordingReserved(reserved, Box::new(RetriedInsertion::start_request(request, commands)))
 }

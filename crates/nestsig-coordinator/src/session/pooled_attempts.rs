@@ -84,7 +84,7 @@ impl PooledAttempts {
                 let (request, number) = (self.request.clone(), self.started_count);
                 let due_at = self.hedge_timer.record_attempt(now, number, latency, is_sibling);
                 commands.extend(due_at.map(set_hedge_timer));
-                commands.push(Command::Prepare(NewAttempt { request, number, nonces }));
+                commands.push(Command::Prepare(NewAttempt { request, id: None, number, nonces }));
                 commands.extend((self.active_count > 1).then_some(Command::Count(Counter::Hedges)));
             }
             Event::Prepared(Ok(attempt), nonces) => {

@@ -90,7 +90,7 @@ impl Task for UnknownTreeReservation {
             return Ok(None);
         };
         if let Some(repeat) = repeat {
-            return repeat.handle_reply(nonce_id, reply).map(Some);
+            return repeat.handle_reply(nonce_id, reply, commands);
         }
         let record = reply.decode_read::<ReservationRecord>()?;
         let record = record.filter(|record| record.owner == caller.name);
@@ -104,7 +104,7 @@ impl Task for UnknownTreeReservation {
         let former_tree = former_trees.find(|tree| tree.key_bytes == record.tree_key);
         let tree = renamed_tree.as_ref().or(former_tree);
         let reservation = restore_reservation(tree.map(Arc::as_ref), &record)?;
-        *repeat = Some(RepeatedReservation::start(nonce_id, reservation, commands));
+        *repeat = Some(RepeatedReservation::start(nonce_id, &record, reservation, commands));
         Ok(None)
     }
 }

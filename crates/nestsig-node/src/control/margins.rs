@@ -13,8 +13,6 @@ pub const MIN_BLAME_TIMEOUT: Duration = Duration::from_millis(20);
 /// The least time of a retry or a hedge. Each near level keeps at most a tenth, so the deepest one gets
 /// [`MIN_BLAME_TIMEOUT`].
 pub const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(50);
-/// How long a signer keeps the part of its rate limit that a passed check has booked.
-pub const BOOKING_LIFETIME: Duration = Duration::from_secs(4);
 
 /// Returns the part of a call's `timeout` that its tree gets.
 pub fn compute_tree_timeout(timeout: Duration) -> Duration {

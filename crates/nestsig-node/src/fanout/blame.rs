@@ -58,6 +58,11 @@ pub(super) fn explain_closed_link(replicas: &ReplicaSet, peer: PeerId) -> Fault 
     Fault::new(Some(replicas.get_peer_name(peer)), Reason::NonceLost, true)
 }
 
+/// Returns the verdict on the silent `peer`, which no sibling can replace as the holder of a reserved nonce.
+pub(super) fn blame_silent_holder(replicas: &ReplicaSet, peer: PeerId) -> Fault {
+    Fault::new(Some(replicas.get_peer_name(peer)), Reason::Timeout, false)
+}
+
 /// Returns the fault for the `failure` of `request_id` that `peer` sent. If it `has_timed_out`, it may be a
 /// group that lacks a link, so its verdict does not count once a sibling has signed a later request.
 pub(super) fn explain_failure(

@@ -15,14 +15,16 @@ use nestsig_wire::reservation_id::{
 use nestsig_wire::{Capabilities, NonceId, ReplicaId};
 use rustc_hash::FxHashMap;
 
+use super::blame::{blame_silent_holder, explain_closed_link};
 use super::nonce::ChildNonce;
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
+use super::round::Fault;
 use crate::control::ChildId;
 
 /// The processes that are remembered for one address.
 const MAX_TAG_COUNT: usize = 16;
-/// The latest search results that are kept. Each must last from a session's check to its signing request.
+/// The latest search results that are kept. Each must last from a check to the signing request that follows it.
 const MIN_SEARCH_RESULT_COUNT: usize = 1 << 17;
 
 /// The processes with replica tags that have answered at one address, latest first. It outlasts the links.
@@ -144,9 +146,7 @@ impl ReplicaSet {
         if nonce.generation.is_some() {
             return nonce.peer;
         }
-        let key = (self[nonce.peer].child, nonce.id);
-        let found_peer = self.search_results.0.iter().find_map(|results| results.get(&key));
-        let expected_peer = *found_peer.unwrap_or(&nonce.peer);
+        let expected_peer = self.get_search_result(nonce).unwrap_or(nonce.peer);
         let rank_peer = |peer: &PeerId| {
             (
                 self.assess_candidate(*peer, nonce),
@@ -155,18 +155,6 @@ impl ReplicaSet {
             )
         };
         self.get_child(nonce.peer).peers.iter().copied().max_by_key(rank_peer).unwrap_or(nonce.peer)
-    }
-
-    /// Returns `peer`, or if a reload has removed it, a connected replica at which its process now answers.
-    pub(super) fn find_current_peer(&self, peer: PeerId) -> PeerId {
-        let get_process_id =
-            |replica: &Replica| replica.tags.get_latest_id().copied().or(replica.get_untagged_id());
-        let is_successor = |other: &PeerId| {
-            self[peer].tags.removed_at.is_some()
-                && self[*other].is_connected()
-                && get_process_id(&self[*other]) == get_process_id(&self[peer])
-        };
-        self.get_child(peer).peers.iter().copied().find(is_successor).unwrap_or(peer)
     }
 
     /// Returns the search for the reserved `nonce`, if a connected replica without replica tags may hold it.
@@ -205,12 +193,31 @@ impl ReplicaSet {
                 || self.is_issuer_unknown_to_peers(self[holder].child, get_issuer_tag(&nonce.id)))
     }
 
-    /// Returns the first holder of a reserved nonce among `nonces` that cannot be asked.
-    pub fn find_unreachable_holder(&self, nonces: &[ChildNonce]) -> Option<PeerId> {
-        let mut reserved = nonces.iter().filter(|nonce| nonce.generation.is_none());
-        reserved.find_map(|nonce| {
-            Some(self.find_holder(nonce)).filter(|holder| !self.can_answer_for(*holder, nonce))
-        })
+    /// Fails unless the replica of the reserved `nonce` can be asked to sign. A silence is a verdict only if no other
+    /// replica may be the holder.
+    pub(super) fn check_holder(&self, nonce: &ChildNonce) -> Result<(), Fault> {
+        let is_silent = |peer: &PeerId| self.is_silent(*peer);
+        if !is_silent(&nonce.peer) && self.can_answer_for(nonce.peer, nonce) {
+            return Ok(());
+        }
+        let search = self.plan_search(nonce).filter(|_| self.get_search_result(nonce).is_none());
+        if is_silent(&nonce.peer)
+            && search.is_none_or(|search| search.candidates.iter().all(is_silent))
+        {
+            return Err(blame_silent_holder(self, nonce.peer));
+        }
+        Err(explain_closed_link(self, nonce.peer))
+    }
+
+    /// Returns whether a replica of `child_id` answers that a reserved nonce is lost once that has signed.
+    pub fn consumes_reserved_nonces(&self, child_id: ChildId) -> bool {
+        let mut replicas = self.get_peers(child_id).iter().map(|peer| &self[*peer]);
+        replicas.any(|replica| replica.is_connected() && !replica.supports(Capabilities::BINDING))
+    }
+
+    fn get_search_result(&self, nonce: &ChildNonce) -> Option<PeerId> {
+        let key = (self[nonce.peer].child, nonce.id);
+        self.search_results.0.iter().find_map(|results| results.get(&key)).copied()
     }
 
     fn assess_candidate(&self, peer: PeerId, nonce: &ChildNonce) -> Candidacy {

@@ -105,11 +105,9 @@ impl Signed {
 pub enum Outcome {
     Committed(Vec<ChildNonce>),
     Signed(Signed),
-    /// The worst state, and the name of the child that reported a loss.
-    Queried(NonceState, Option<Arc<str>>),
+    /// The worst state.
+    Queried(NonceState),
     /// A check has found that a part of its nonce is gone.
     Lost(Fault),
-    /// No child was asked to sign with these reserved nonces, because a link stayed closed.
-    Unsent(Vec<ChildNonce>, Fault),
     Failed(Fault),
 }

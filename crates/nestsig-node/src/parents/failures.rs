@@ -39,7 +39,7 @@ pub(super) struct FailedRequest {
     pub header: RequestHeader,
     pub deadline: Instant,
     pub enrollment: Option<Arc<Enrollment>>,
-    /// Whether the request may concern a reserved nonce, which allows no other attempt.
+    /// Whether the request may concern a reserved nonce, which no other nonce can replace.
     pub may_be_reserved: bool,
 }
 
@@ -133,9 +133,9 @@ impl<T> Parents<T> {
         });
     }
 
-    /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A check also gets a
-    /// report of `finding`, followed by the child's report `inner`. One without a request gets it only for
-    /// a loss, since a signer has no other finding then (promise 5). A trace always gets it.
+    /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A trace gets a report of
+    /// `finding`, followed by the child's report `inner`. A check gets it only for a loss, since a signer has no
+    /// other finding then (promise 5).
     pub(crate) fn fail_query(
         &mut self,
         now: Instant,
@@ -146,8 +146,7 @@ impl<T> Parents<T> {
         inner: Option<Report>,
     ) {
         let Query { header, link, deadline, .. } = query;
-        let Some(header) = header.filter(|_| is_loss || query.request.is_some() || query.is_trace)
-        else {
+        let Some(header) = header.filter(|_| is_loss || query.is_trace) else {
             let state = if is_loss { NonceState::Lost } else { NonceState::Unknown };
             return self.send_nonce_state(now, query, state);
         };
@@ -298,7 +297,7 @@ impl<T> Parents<T> {
 
     fn release_request(&mut self, request: Request) -> FailedRequest {
         self.pending_reservations.remove(&request);
-        self.end_request(&request, None);
+        self.end_request(&request);
         let Request { link, header, deadline, enrollment, account, .. } = request;
         let (enrollment, may_be_reserved) = (Some(enrollment), account.is_reserved);
         FailedRequest { link, header, deadline, enrollment, may_be_reserved }

@@ -1,8 +1,7 @@
-//! Signing requests and checks that wait for the external approver.
+//! Signing requests that wait for the external approver.
 //!
 //! While the approver is overloaded, they queue here, where the wait is no part of a call's timeout.
-//! A signing request with a reserved nonce would lose it, so it never queues, and is asked about again
-//! after each failure until its deadline.
+//! With a reserved nonce the call may outlast its request, so that a repeat finds the signature.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,15 +9,14 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use nestsig_musig::KeySelector;
+use nestsig_signer_core::Token;
 use nestsig_signer_core::hash::hash_parts;
-use nestsig_signer_core::{Nonce, ReleasedSignature, Token};
 use nestsig_wire::{Record, SigningContext, put_bytes};
 
-use super::preapprovals::RequestDigest;
-use super::signing::SigningTask;
+use super::signing::{Payload, SigningTask};
 use crate::control::concurrency::{CallStart, ConcurrencyLimit};
 use crate::enrollment::Enrollment;
-use crate::parents::{CheckedRequest, RequestKey};
+use crate::parents::RequestKey;
 
 /// The most calls for one request within the policy's timeout, however often its parent repeats it.
 pub const MAX_APPROVER_CALLS: u8 = 3;
@@ -28,9 +26,6 @@ const REQUESTS_PER_REPEAT: u32 = 4;
 const MAX_REPEAT_DEBT: u32 = 256 * REQUESTS_PER_REPEAT;
 /// A call that fails after this part of the policy's timeout has timed out. The approver's own timer may fire first.
 const MIN_TIMEOUT_SHARE: f64 = 0.9;
-
-/// The least time between the start of a failed call for a reserved nonce and that of the next.
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Identifies an [`ApprovalRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,57 +72,11 @@ pub enum Approval {
     Unavailable,
 }
 
-/// What a request holds while it waits for the approver.
-pub(super) enum Payload {
-    Nonce(Nonce),
-    /// The approver changed after signing had begun.
-    Signature(ReleasedSignature),
-}
-
+/// A task has a signature if the approver has changed after signing had begun.
 pub(super) type UnapprovedTask = (SigningTask, Payload);
 
-/// What the approver is asked about.
-#[expect(clippy::large_enum_variant, reason = "it is stored in a box")]
-pub(super) enum Subject {
-    Task(UnapprovedTask),
-    Check {
-        digest: RequestDigest,
-        key: RequestKey,
-        deadline: Instant,
-        request: Box<CheckedRequest>,
-    },
-}
-
-impl Subject {
-    fn get_key(&self) -> RequestKey {
-        match self {
-            Self::Task((task, _)) => task.request.key(),
-            Self::Check { key, .. } => *key,
-        }
-    }
-
-    fn get_question(&self) -> (&Arc<Enrollment>, &SigningContext) {
-        match self {
-            Self::Task((task, _)) => (&task.request.enrollment, &task.context),
-            Self::Check { request, .. } => (&request.enrollment, &request.context),
-        }
-    }
-
-    /// Returns the deadline of a signing request with a reserved nonce.
-    fn get_reserved_deadline(&self) -> Option<Instant> {
-        match self {
-            Self::Task((task, _)) if task.request.is_reserved() => Some(task.request.deadline),
-            _ => None,
-        }
-    }
-}
-
 /// Appends all that the approver is told about a request. The part of variable length is last.
-pub(super) fn encode_question(
-    buffer: &mut BytesMut,
-    enrollment: &Enrollment,
-    context: &SigningContext,
-) {
+fn encode_question(buffer: &mut BytesMut, enrollment: &Enrollment, context: &SigningContext) {
     buffer.extend_from_slice(&enrollment.key_path.tree_key().to_bytes());
     context.selector.encode(buffer);
     put_bytes(buffer, &context.message);
@@ -136,9 +85,7 @@ pub(super) fn encode_question(
 }
 
 struct PendingApproval {
-    subject: Subject,
-    /// With a reserved nonce, the earliest time of its first call.
-    due_at: Instant,
+    subject: UnapprovedTask,
     /// The policy's timeout, which runs from the first call.
     timeout: Duration,
     start: Option<CallStart>,
@@ -159,8 +106,6 @@ pub(super) struct PendingApprovals {
     ids: BTreeMap<RequestKey, ApprovalId>,
     /// The approvals whose first call waits for `limit`.
     waiting_ids: BTreeSet<ApprovalId>,
-    /// The approvals with reserved nonces, until `drain_calls` starts their first call.
-    reserved_ids: BTreeSet<(Instant, ApprovalId)>,
     limit: ConcurrencyLimit,
     finished_calls: Vec<FinishedCall>,
     unsent_calls: Vec<ApprovalRequest>,
@@ -177,22 +122,28 @@ impl PendingApprovals {
         now: Instant,
         timeout: Duration,
         token: &Token,
-        subject: Subject,
+        subject: UnapprovedTask,
     ) {
-        let deadline = subject.get_reserved_deadline().unwrap_or(match &subject {
+        let SigningTask { request, context, .. } = &subject.0;
+        let deadline = if request.is_reserved() {
+            request.deadline.max(now + timeout)
+        } else {
             // The margin lets the failure reach the parent before it reports a timeout instead.
-            Subject::Task((task, _)) => now + (task.request.deadline - now) * 3 / 4,
-            Subject::Check { deadline, .. } => *deadline,
-        });
+            now + (request.deadline - now) * 3 / 4
+        };
         self.request_count += 1;
         self.encoding_buffer.clear();
-        let (enrollment, context) = subject.get_question();
-        encode_question(&mut self.encoding_buffer, enrollment, context);
+        encode_question(&mut self.encoding_buffer, &request.enrollment, context);
         let salt = hash_parts(
             "nestsig/approval-request",
             &[token, &self.request_count.to_be_bytes(), &self.encoding_buffer],
         );
-        self.queue_subject(now, timeout, ApprovalId { deadline, salt }, subject);
+        let id = ApprovalId { deadline, salt };
+        self.ids.insert(request.key(), id);
+        self.waiting_ids.insert(id);
+        let pending =
+            PendingApproval { subject, timeout, start: None, call_count: 0, failure_count: 0 };
+        self.approvals.insert(id, Box::new(pending));
     }
 
     /// Queues a call for the request `key`, if it is waiting and has calls left.
@@ -202,20 +153,18 @@ impl PendingApprovals {
             && pending.start.is_some()
             && pending.call_count < MAX_APPROVER_CALLS
             && (pending.call_count == 0
-                || self.repeat_debt < MAX_REPEAT_DEBT
-                    && (self.waiting_ids.is_empty()
-                        || pending.subject.get_reserved_deadline().is_some()))
+                || self.repeat_debt < MAX_REPEAT_DEBT && self.waiting_ids.is_empty())
         {
             self.repeat_debt = match pending.call_count {
                 0 => self.repeat_debt.saturating_sub(1),
                 _ => self.repeat_debt + REQUESTS_PER_REPEAT,
             };
             pending.call_count += 1;
-            let (enrollment, context) = pending.subject.get_question();
+            let SigningTask { request, context, .. } = &pending.subject.0;
             self.unsent_calls.push(ApprovalRequest {
                 id,
                 timeout: id.deadline - now,
-                enrollment: enrollment.clone(),
+                enrollment: request.enrollment.clone(),
                 selector: context.selector,
                 message: context.message.clone(),
                 policy_data: context.policy_data.clone(),
@@ -239,7 +188,7 @@ impl PendingApprovals {
             && let Some(mut pending) = self.approvals.remove(&id)
         {
             let id = ApprovalId { deadline: id.deadline.min(now + pending.timeout), ..id };
-            let key = pending.subject.get_key();
+            let key = pending.subject.0.request.key();
             let concurrency = self.count_active_approvals() + 1;
             pending.start = Some(CallStart { started_at: now, concurrency });
             self.ids.insert(key, id);
@@ -250,7 +199,11 @@ impl PendingApprovals {
     }
 
     /// Returns the subject that `approval` decides, if any.
-    pub(super) fn finish_call(&mut self, id: ApprovalId, approval: Approval) -> Option<Subject> {
+    pub(super) fn finish_call(
+        &mut self,
+        id: ApprovalId,
+        approval: Approval,
+    ) -> Option<UnapprovedTask> {
         if approval == Approval::Unavailable {
             let pending = self.approvals.get_mut(&id)?;
             pending.failure_count += 1;
@@ -261,13 +214,9 @@ impl PendingApprovals {
         self.finish_approval(id, approval != Approval::Unavailable)
     }
 
-    pub(super) fn pop_expired(&mut self, now: Instant) -> Option<Subject> {
-        loop {
-            let id = *self.approvals.keys().next().filter(|id| id.is_expired(now))?;
-            if let Some(subject) = self.finish_approval(id, false) {
-                return Some(subject);
-            }
-        }
+    pub(super) fn pop_expired(&mut self, now: Instant) -> Option<UnapprovedTask> {
+        let id = *self.approvals.keys().next().filter(|id| id.is_expired(now))?;
+        self.finish_approval(id, false)
     }
 
     /// Removes the signing requests that match `predicate`.
@@ -275,58 +224,24 @@ impl PendingApprovals {
         &mut self,
         predicate: impl Fn(&UnapprovedTask) -> bool,
     ) -> Vec<UnapprovedTask> {
-        let matches = self.approvals.iter().filter(
-            |(_, pending)| matches!(&pending.subject, Subject::Task(task) if predicate(task)),
-        );
+        let matches = self.approvals.iter().filter(|(_, pending)| predicate(&pending.subject));
         let ids: Vec<_> = matches.map(|(id, _)| *id).collect();
-        let remove_task = |id| match self.remove(id)? {
-            Subject::Task(task) => Some(task),
-            Subject::Check { .. } => None,
-        };
-        ids.into_iter().filter_map(remove_task).collect()
+        ids.into_iter().filter_map(|id| self.remove(id)).collect()
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
         let deadline = self.approvals.keys().next().map(|id| id.deadline);
         let admission_time = self.waiting_ids.first().and(self.limit.get_next_timeout());
-        let retry_time = self.reserved_ids.first().map(|(due_at, _)| *due_at);
-        [deadline, admission_time, retry_time].into_iter().flatten().min()
-    }
-
-    fn queue_subject(
-        &mut self,
-        due_at: Instant,
-        timeout: Duration,
-        id: ApprovalId,
-        subject: Subject,
-    ) {
-        self.ids.insert(subject.get_key(), id);
-        if subject.get_reserved_deadline().is_some() {
-            self.reserved_ids.insert((due_at, id));
-        } else {
-            self.waiting_ids.insert(id);
-        }
-        let pending = PendingApproval {
-            subject,
-            due_at,
-            timeout,
-            start: None,
-            call_count: 0,
-            failure_count: 0,
-        };
-        self.approvals.insert(id, Box::new(pending));
+        deadline.into_iter().chain(admission_time).min()
     }
 
     fn count_active_approvals(&self) -> usize {
-        self.approvals.len() - self.waiting_ids.len() - self.reserved_ids.len()
+        self.approvals.len() - self.waiting_ids.len()
     }
 
-    /// Returns a due request with a reserved nonce. Otherwise, if `limit` admits a call, returns the oldest
-    /// waiting request, or the newest if the call of the oldest would be cut short.
+    /// If `limit` admits a call, returns the oldest waiting request, or the newest if the call of the oldest
+    /// would be cut short.
     fn pop_admitted_id(&mut self, now: Instant) -> Option<ApprovalId> {
-        if self.reserved_ids.first().is_some_and(|(due_at, _)| *due_at <= now) {
-            return self.reserved_ids.pop_first().map(|(_, id)| id);
-        }
         let oldest_id = self.waiting_ids.first()?;
         if !self.limit.admit_call(now, self.count_active_approvals()) {
             None
@@ -337,28 +252,17 @@ impl PendingApprovals {
         }
     }
 
-    /// Ends the calls for `id`, and returns its subject unless that is asked about again.
-    fn finish_approval(&mut self, id: ApprovalId, is_answered: bool) -> Option<Subject> {
+    /// Ends the calls for `id`, and returns its subject.
+    fn finish_approval(&mut self, id: ApprovalId, is_answered: bool) -> Option<UnapprovedTask> {
         let PendingApproval { start, timeout, .. } = **self.approvals.get(&id)?;
         self.finished_calls.extend(start.map(|start| FinishedCall { start, timeout, is_answered }));
-        let subject = self.remove(id)?;
-        let (Some(start), Some(deadline), false) =
-            (start, subject.get_reserved_deadline(), is_answered)
-        else {
-            return Some(subject);
-        };
-        // No answer to an earlier call may count.
-        let salt = hash_parts("nestsig/approval-retry", &[&id.salt]);
-        let due_at = start.started_at + RETRY_INTERVAL;
-        self.queue_subject(due_at, timeout, ApprovalId { deadline, salt }, subject);
-        None
+        self.remove(id)
     }
 
-    fn remove(&mut self, id: ApprovalId) -> Option<Subject> {
-        let PendingApproval { subject, due_at, .. } = *self.approvals.remove(&id)?;
+    fn remove(&mut self, id: ApprovalId) -> Option<UnapprovedTask> {
+        let PendingApproval { subject, .. } = *self.approvals.remove(&id)?;
         self.waiting_ids.remove(&id);
-        self.reserved_ids.remove(&(due_at, id));
-        self.ids.remove(&subject.get_key());
+        self.ids.remove(&subject.0.request.key());
         Some(subject)
     }
 }

@@ -5,14 +5,13 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use nestsig_musig::KeySelector;
-use nestsig_signer_core::Nonce;
 use nestsig_wire::KeyBytes;
 use nestsig_wire::report::Reason;
 use rustc_hash::FxHashSet;
 
-use super::signing::SigningTask;
+use super::signing::{Payload, SigningTask};
 use crate::enrollment::Enrollments;
-use crate::parents::Parents;
+use crate::parents::{Parents, Request};
 use crate::token_bucket::TokenBucket;
 
 /// A signer's policy, which applies in addition to the enrollments. A request must satisfy every
@@ -72,21 +71,6 @@ impl Rule {
     }
 }
 
-/// The time that the rate limit needs for the tokens that are taken or awaited.
-#[derive(Clone, Copy)]
-pub(super) struct Backlog {
-    duration: Duration,
-    /// The time per token.
-    pub interval: Duration,
-}
-
-impl Backlog {
-    /// Returns its duration with `request_count` further requests.
-    pub(super) fn add_requests(self, request_count: usize) -> Duration {
-        self.duration + self.interval * request_count as u32
-    }
-}
-
 /// Evaluates a [`Policy`].
 pub(super) struct PolicyEngine {
     policy: Policy,
@@ -94,8 +78,6 @@ pub(super) struct PolicyEngine {
     is_stopped: bool,
     allowed_tree_keys: FxHashSet<KeyBytes>,
     rate_limit: TokenBucket,
-    /// Checks take no token of `rate_limit`, and must not reach the approver faster than it allows.
-    preapproval_limit: TokenBucket,
     approver_generation: u64,
 }
 
@@ -112,7 +94,6 @@ impl PolicyEngine {
             is_stopped: false,
             allowed_tree_keys,
             rate_limit: TokenBucket::default(),
-            preapproval_limit: TokenBucket::default(),
             approver_generation: 0,
         }
     }
@@ -126,7 +107,6 @@ impl PolicyEngine {
         *self = Self {
             is_stopped: self.is_stopped,
             rate_limit: self.rate_limit,
-            preapproval_limit: self.preapproval_limit,
             approver_generation: self.approver_generation,
             ..Self::new(policy, enrollments)
         };
@@ -161,20 +141,6 @@ impl PolicyEngine {
             .is_none_or(|rate| self.rate_limit.take_token(now, rate))
     }
 
-    /// Returns whether a check may consult the approver now.
-    pub(super) fn take_preapproval_token(&mut self, now: Instant) -> bool {
-        self.policy
-            .max_signatures_per_second
-            .is_none_or(|rate| self.preapproval_limit.take_token(now, rate))
-    }
-
-    /// Returns the backlog of the rate limit, if there is one, for which `waiting_count` requests wait.
-    pub(super) fn measure_backlog(&self, now: Instant, waiting_count: usize) -> Option<Backlog> {
-        let interval = Duration::from_secs(1) / self.policy.max_signatures_per_second?.get();
-        let backlog = Backlog { duration: self.rate_limit.measure_deficit(now), interval };
-        Some(Backlog { duration: backlog.add_requests(waiting_count), interval })
-    }
-
     /// Returns from when the rate limit allows another signature.
     pub(super) fn get_refill_time(&self) -> Option<Instant> {
         self.rate_limit.get_refill_time(self.policy.max_signatures_per_second?)
@@ -183,22 +149,21 @@ impl PolicyEngine {
     /// Returns the enrollment or local rule that now forbids `task`, other than the rate limit.
     pub(super) fn find_violated_rule(
         &self,
-        parents: &Parents<Nonce>,
+        parents: &Parents<Payload>,
         task: &SigningTask,
     ) -> Option<Rule> {
-        let (tree_key, selector) = (&task.request.header.tree_key, &task.context.selector);
-        let parent_name = parents.get_parent_name(&task.request);
-        self.check_rules(parents.enrollments(), parent_name, tree_key, selector)
+        self.check_rules(parents, &task.request, &task.context.selector)
     }
 
-    /// Like [`Self::find_violated_rule`], for a request of `parent_name` that has no task.
+    /// Like [`Self::find_violated_rule`], for a request that has no task.
     pub(super) fn check_rules(
         &self,
-        enrollments: &Enrollments,
-        parent_name: &str,
-        tree_key: &KeyBytes,
+        parents: &Parents<Payload>,
+        request: &Request,
         selector: &KeySelector,
     ) -> Option<Rule> {
+        let (enrollments, tree_key) = (parents.enrollments(), &request.header.tree_key);
+        let parent_name = parents.get_parent_name(request);
         if !enrollments.allows_parent(tree_key, parent_name)
             || enrollments.get_for_mode(tree_key, selector.counterparty.is_some()).is_none()
         {

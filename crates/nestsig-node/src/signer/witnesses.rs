@@ -140,9 +140,12 @@ impl Witnesses {
             .map(|peer| (&*peer.address().name, self.freeze.get_saved_status(&peer.record)))
     }
 
-    /// Erases all unreleased signatures, and returns their requests.
-    pub(super) fn withdraw_all_tasks(&mut self) -> Vec<SigningTask> {
-        self.peers.values_mut().flat_map(|peer| peer.withdraw_tasks(|_| true)).collect()
+    /// Erases the unreleased signatures under pooled nonces, and returns their requests.
+    pub(super) fn withdraw_pooled_tasks(&mut self) -> Vec<SigningTask> {
+        self.peers
+            .values_mut()
+            .flat_map(|peer| peer.withdraw_tasks(|task| !task.request.is_reserved()))
+            .collect()
     }
 
     /// Returns the incarnation for new nonces, or `None` while its witness is stalled.
@@ -158,17 +161,6 @@ impl Witnesses {
     /// Returns whether the incarnation `id` can sign now.
     pub(super) fn is_responsive(&self, now: Instant, id: IncarnationId) -> bool {
         self.find_holder(id).is_some_and(|peer| peer.is_responsive(now, MIN_STALL_TIMEOUT))
-    }
-
-    /// Probes the witness of the incarnation `id`, unless it has just answered. Returns whether an
-    /// answer is awaited.
-    pub(super) fn probe_unless_confirmed(&mut self, now: Instant, id: IncarnationId) -> bool {
-        let mut peers = self.peers.values_mut();
-        let holder = peers.find(|peer| peer.get_incarnation().is_some_and(|held| held.id() == id));
-        holder
-            .filter(|peer| !peer.is_confirmed(now))
-            .map(|peer| peer.send_probe(now, &self.freeze))
-            .is_some()
     }
 
     /// Returns whether there is an active incarnation and its witness is connected.

@@ -62,22 +62,18 @@ fn last_entry_of_a_withheld_signature_is_a_refusal() {
 }
 
 #[test]
-fn reserved_nonces_are_unavailable_until_a_blocked_or_failed_log_recovers() {
+fn reservations_are_unavailable_until_a_blocked_or_failed_log_recovers() {
     let mut network = Network::start();
     network.signer.enable_audit_log();
     let [pooled, reserved] = [false, true].map(|is_reserved| network.commit_nonce(is_reserved));
     let request = network.create_sign_request(reserved, create_counterparty_selector());
-    let check_nonce = |network: &mut Network| {
-        let check_id = network.start_check(&request);
-        network.get_reply(check_id).unwrap()
-    };
     network.start_signing(pooled, TREE_KEY);
     network.advance_clock(Duration::from_secs(1));
     for is_written in [false, false, true] {
-        assert_eq!([network.request_nonce(true), check_nonce(&mut network)], [UNAVAILABLE; 2]);
+        assert_eq!(network.request_nonce(true), UNAVAILABLE);
         finish_write(&mut network, is_written);
     }
-    assert_eq!(check_nonce(&mut network), Reply::State(NonceState::Live));
+    assert_eq!(network.send_query(request.nonce_id), Reply::State(NonceState::Live));
     network.commit_nonce(true);
     let decisions = Vec::from_iter(network.audit_entries.iter().map(|entry| entry.decision));
     let refusal = AuditDecision::Refused("audit_log");

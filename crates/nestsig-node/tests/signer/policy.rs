@@ -134,7 +134,7 @@ fn requests_wait_in_the_signer_after_calls_time_out_at_the_approver() {
 }
 
 #[test]
-fn requests_with_reserved_nonces_bypass_the_concurrency_limit() {
+fn requests_with_reserved_nonces_share_the_concurrency_limit() {
     let (mut network, timeout) = (Network::start(), Duration::from_millis(500));
     set_policy(&mut network, Policy { approver_timeout: Some(timeout), ..APPROVER });
     let start_request = |network: &mut Network, is_reserved| {
@@ -147,7 +147,7 @@ fn requests_with_reserved_nonces_bypass_the_concurrency_limit() {
     network.advance_clock(timeout);
     let call_counts =
         [false, false, true, true].map(|is_reserved| start_request(&mut network, is_reserved));
-    assert_eq!(call_counts, [2, 2, 3, 4]);
+    assert_eq!(call_counts, [2; 4]);
 }
 
 #[test]

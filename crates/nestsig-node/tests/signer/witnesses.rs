@@ -108,14 +108,18 @@ fn late_acknowledgement_keeps_the_nonces_and_raises_the_failover_timeout() {
 }
 
 #[test]
-fn reserved_request_that_outlasts_its_deadline_at_a_paused_witness_is_dropped() {
+fn reserved_request_that_outlasts_its_deadline_at_a_paused_witness_fails_and_its_repeat_signs() {
     let mut network = Network::start();
     let nonce = network.commit_nonce(true);
     network.witnesses[0].is_paused = true;
-    let request_id = network.start_signing(nonce, create_counterparty_selector());
+    let request = network.create_sign_request(nonce, create_counterparty_selector());
+    let request_id = network.send_repeat(&request);
     network.advance_clock(2 * REQUEST_TIMEOUT);
-    assert_eq!(network.get_reply(request_id), None);
+    assert_eq!(network.get_reply(request_id), Some(UNAVAILABLE));
     assert!(network.signer.is_idle());
+    network.witnesses[0].is_paused = false;
+    let request_id = network.send_repeat(&request);
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
 }
 
 #[test]

@@ -1,16 +1,11 @@
 //! Promise 4: a call ends by its deadline, and a failure names the responsible subtree.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use nestsig_records::call::{Call, CallError, Culprit, ErrorCode};
-use nestsig_records::records::SessionRecord;
+use nestsig_records::records::Consumption;
 
-use super::reservations::MIN_STALL_DURATION;
 use crate::{COORDINATOR, CallIndex, Simulation};
-
-/// The keepalives of a link survive any shorter pause.
-const MIN_LINK_CLOSING_PAUSE: Duration = Duration::from_secs(3);
 
 impl Simulation {
     pub(super) fn check_deadline(&self, index: CallIndex) {
@@ -43,8 +38,8 @@ impl Simulation {
         for Culprit { path, reason, .. } in &error.culprits {
             let reason = reason.as_str();
             assert!(
-                reason != "interrupted" || self.has_unrecorded_run(index),
-                "promise 4: call {index} had no interrupted run, but returned {error}"
+                reason != "interrupted" || self.has_claim(index),
+                "promise 4: call {index} had not signed, but returned {error}"
             );
             assert!(
                 self.cluster.paths[tree].values().any(|known| known == path),
@@ -65,29 +60,13 @@ impl Simulation {
         }
     }
 
-    /// Returns whether a coordinator that got the session of the call `index` left it unrecorded: it stopped, was
-    /// paused until its links closed, or was paused or lacked its store when an attempt could have expired.
-    fn has_unrecorded_run(&self, index: CallIndex) -> bool {
+    /// Returns whether the session of the call `index` has claimed its reserved nonce, which follows its signature.
+    fn has_claim(&self, index: CallIndex) -> bool {
         let Call::Sign(call) = &self.calls[index].call else { return false };
-        let recorded_at =
-            self.store.find_creation_time::<SessionRecord>(&call.session_id).unwrap_or(self.now);
-        self.list_calls_with_same_id(index).iter().any(|entry| {
-            let (period, coordinator) =
-                (entry.submitted_at..=recorded_at, &self.processes[entry.coordinator]);
-            let expiry = entry.submitted_at + MIN_STALL_DURATION..=recorded_at;
-            let has_interrupting_pause = (self.checkers.faults.list_faults(&period).iter())
-                .filter(|fault| fault.is_fault_of(coordinator))
-                .filter_map(|fault| fault.get_pause())
-                .any(|pause| {
-                    let resumed_at = recorded_at.min(*pause.end());
-                    *pause.start() + MIN_LINK_CLOSING_PAUSE <= resumed_at
-                        || expiry.contains(&resumed_at)
-                });
-            !period.is_empty()
-                && (has_interrupting_pause
-                    || self.has_stopped_by(entry.coordinator, recorded_at)
-                    || !expiry.is_empty() && self.checkers.store_faults.was_active(&expiry))
-        })
+        let claim = Consumption::Session(call.session_id.as_str().into());
+        call.nonce_id
+            .iter()
+            .any(|nonce_id| self.list_consumptions(nonce_id, self.now).contains(&claim))
     }
 
     /// Waits for the calls `indexes`, which must all succeed.

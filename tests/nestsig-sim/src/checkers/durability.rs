@@ -7,8 +7,7 @@ use nestsig_records::call::{
     Answer, Call, CallError, ErrorCode, ReservationState, SessionResult, SignCall,
 };
 use nestsig_records::records::{
-    CompletionRecord, Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome,
-    SessionRecord,
+    CompletionRecord, Consumption, ReservationRecord, SessionOutcome, SessionRecord,
 };
 
 use crate::{CallIndex, Simulation};
@@ -154,11 +153,9 @@ impl Simulation {
             return true;
         };
         let reservation = self.store.read_record::<ReservationRecord>(nonce_id, self.now);
-        let consumption = self.store.read_record::<ConsumptionRecord>(nonce_id, self.now);
+        let consumption = self.read_consumption(nonce_id, self.now);
         reservation.is_some_and(|record| record.reservation.public_nonce == *public_nonce)
-            && consumption.is_some_and(|record| {
-                record.consumption == Consumption::Session(session_id.as_str().into())
-            })
+            && consumption == Some(Consumption::Session(session_id.as_str().into()))
     }
 
     fn is_reservation_answer_durable(
@@ -172,8 +169,7 @@ impl Simulation {
             let versions = self.store.list_versions::<ReservationRecord>(nonce_id, time);
             Some(versions.first().filter(|record| !record.is_unreserved())?.reservation)
         };
-        let read_consumer =
-            |time| Some(self.store.read_record::<ConsumptionRecord>(nonce_id, time)?.consumption);
+        let read_consumer = |time| self.read_consumption(nonce_id, time);
         match result {
             Ok(Answer::Reservation(reservation)) => {
                 read_reservation(self.now) == Some(*reservation)
@@ -182,7 +178,11 @@ impl Simulation {
             Ok(Answer::ReservationState(reservation, state, (tree, _))) => {
                 let is_state_durable = match state {
                     ReservationState::Consumed(id) => {
-                        read_consumer(self.now) == Some(Consumption::Session(id.as_str().into()))
+                        // A claim that was pending during the call may be void by now.
+                        let claim = Consumption::Session(id.as_str().into());
+                        self.list_consumptions(nonce_id, self.now).contains(&claim)
+                            && (!self.is_void_claim(&claim, submitted_at)
+                                || self.is_finished(nonce_id))
                     }
                     ReservationState::Released => {
                         read_consumer(self.now) == Some(Consumption::Released)

@@ -43,12 +43,6 @@ impl FaultPeriod {
     pub(super) fn is_fault_of_any(&self, witnesses: &WitnessSet) -> bool {
         self.name == WITNESS && witnesses.contains(&self.replica)
     }
-
-    /// Returns from when until when the process was paused, if this is a pause.
-    pub(super) fn get_pause(&self) -> Option<Period> {
-        let ends_at = self.ends_at.map_or(Duration::MAX, |time| time - RECOVERY_DURATION);
-        (self.fault == Fault::Pause).then_some(self.started_at..=ends_at)
-    }
 }
 
 /// Every fault of a process so far.

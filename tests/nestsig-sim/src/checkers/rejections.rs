@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nestsig_records::call::{CallError, ErrorCode};
+use nestsig_records::call::{Call, CallError, ErrorCode};
 
 use super::history::FaultPeriod;
 use super::timeouts::{MIN_SUFFICIENT_TIMEOUT, is_slowdown};
@@ -23,10 +23,14 @@ impl Simulation {
         }
         let (entry, checkers, spec) = (&self.calls[index], &self.checkers, &self.cluster.spec);
         let period = entry.submitted_at..=self.now;
+        // A signer queues the requests with reserved nonces that exceed its rate limit.
+        let waits_for_rate_limit = matches!(&entry.call, Call::Sign(call) if call.nonce_id.is_some())
+            && spec.policies.values().any(|policy| policy.max_signatures_per_second.is_some());
         let is_limited = checkers.capacity_limits.was_active(&period)
             || entry.timeout < MIN_SUFFICIENT_TIMEOUT
             || checkers.slow_disks.was_active(&period)
             || !spec.approver_delays.is_empty()
+            || waits_for_rate_limit
             || !spec.link_delays.is_empty()
             || checkers.faults.list_faults(&period).iter().any(|FaultPeriod { fault, .. }| {
                 is_slowdown(*fault) || matches!(fault, Fault::SlowNetwork(_))

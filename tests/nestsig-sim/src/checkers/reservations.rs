@@ -1,11 +1,14 @@
 //! A reservation is lost only for a cause that `docs/payment-channels.md` lists.
 //!
-//! The cause must precede the record of the loss, and concern a process that held a part or sent the attempt.
+//! The cause must precede the record of the loss, and concern a process that held a part. Only with a holder
+//! that lacks capabilities can the attempt itself lose the nonce.
 
 use std::time::Duration;
 
 use nestsig_records::call::{Answer, Call, CallError, ErrorCode, ReservationState, SignCall};
-use nestsig_records::records::{Consumption, ConsumptionRecord, ReservationRecord, SessionRecord};
+use nestsig_records::records::{
+    Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome, SessionRecord,
+};
 
 use super::history::Period;
 use super::witnesses::WitnessSet;
@@ -13,8 +16,8 @@ use crate::cluster::Role;
 use crate::process::ProcessId;
 use crate::{CallEntry, CallIndex, Fault, Simulation};
 
-/// The shortest timeout of an attempt, less the margins of five levels.
-pub(super) const MIN_STALL_DURATION: Duration = Duration::from_secs(7);
+/// The shortest timeout of a request to such a holder, less the margins of five levels.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(7);
 
 impl Simulation {
     pub(super) fn check_reservation_loss(
@@ -30,6 +33,24 @@ impl Simulation {
         if self.checkers.has_frame_edits || self.has_lost_part(&holders, &witnesses, &lifetime) {
             return;
         }
+        // A release ends a claim whose session has no record.
+        let is_release = |entry: &CallEntry| {
+            entry.submitted_at <= lost_at
+                && matches!(&entry.call, Call::ReleaseNonce { nonce_id: other } if other == nonce_id)
+        };
+        let is_claimed =
+            matches!(self.read_consumption(nonce_id, self.now), Some(Consumption::Session(_)));
+        if is_claimed && self.calls.iter().any(is_release) {
+            return;
+        }
+        assert!(
+            holders.iter().any(|id| self
+                .cluster
+                .spec
+                .unannounced_nodes
+                .contains(&self.processes[*id].name)),
+            "reservations: call {index} returned {result:?}, but no holder of {nonce_id} restarted"
+        );
         let attempts = self.calls.iter().filter_map(|entry| match &entry.call {
             Call::Sign(call) if call.nonce_id.as_deref() == Some(nonce_id) => {
                 self.checkers.traffic.first_attempts.get(&call.message)
@@ -45,6 +66,32 @@ impl Simulation {
             self.is_attempt_interrupted(sender, &holders, &witnesses, &(sent_at..=lost_at)),
             "reservations: call {index} returned {result:?}, but no holder of {nonce_id} restarted and nothing interrupted the attempt sent at {sent_at:?}"
         );
+    }
+
+    /// Lists the consumption of each generation of `nonce_id` that the store holds at `time`.
+    pub(super) fn list_consumptions(&self, nonce_id: &str, time: Duration) -> Vec<Consumption> {
+        let ids = (0..).map(|generation| ConsumptionRecord::format_id(nonce_id, generation));
+        ids.map_while(|id| {
+            Some(self.store.read_record::<ConsumptionRecord>(&id, time)?.consumption)
+        })
+        .collect()
+    }
+
+    /// Returns the first of those that is no claim of a failed session.
+    pub fn read_consumption(&self, nonce_id: &str, time: Duration) -> Option<Consumption> {
+        let mut consumptions = self.list_consumptions(nonce_id, time).into_iter();
+        consumptions.find(|consumption| !self.is_void_claim(consumption, time))
+    }
+
+    pub(super) fn is_void_claim(&self, consumption: &Consumption, time: Duration) -> bool {
+        let Consumption::Session(session_id) = consumption else { return false };
+        let session = self.store.read_record::<SessionRecord>(session_id, time);
+        session.is_some_and(|session| matches!(session.outcome, SessionOutcome::Failed(_)))
+    }
+
+    pub(super) fn is_finished(&self, nonce_id: &str) -> bool {
+        let record = self.store.read_record::<ReservationRecord>(nonce_id, self.now);
+        record.is_some_and(|record| record.is_finished())
     }
 
     /// Lists the processes that were asked for a part of the reservation `nonce_id`, if that is recorded.
@@ -79,26 +126,21 @@ impl Simulation {
         else {
             return None;
         };
-        let record = self.store.read_record::<ConsumptionRecord>(nonce_id, self.now);
-        let claimant = match record.map(|record| record.consumption) {
+        let claimant = match self.read_consumption(nonce_id, self.now) {
             Some(Consumption::Session(session_id)) => Some(session_id),
             _ => None,
         };
         let is_lost = match (&self.calls[index].call, result) {
             (_, Ok(Answer::ReservationState(_, state, _))) => *state == ReservationState::Lost,
-            // A timeout after the claim spends the nonce too, unless its owner has released it.
-            // `check_culprit_causes` covers other verdicts.
-            (Call::Sign(call), Err(CallError { code: ErrorCode::Failed, culprits, .. })) => {
-                let release_id = ConsumptionRecord::format_late_release_id(nonce_id);
-                claimant.as_deref() == Some(&call.session_id)
-                    && !self.has_record::<ConsumptionRecord>(&release_id)
-                    && culprits.iter().any(|culprit| culprit.reason.as_str() == "timeout")
-            }
             (_, result) => result.as_ref().is_err_and(|error| error.code == ErrorCode::NonceLost),
         };
         let lost_at = match claimant {
             Some(session_id) => self.store.find_creation_time::<SessionRecord>(&session_id),
-            None => self.store.find_creation_time::<ConsumptionRecord>(nonce_id),
+            None => {
+                let generation = self.list_consumptions(nonce_id, self.now).len().saturating_sub(1);
+                let id = ConsumptionRecord::format_id(nonce_id, generation as u32);
+                self.store.find_creation_time::<ConsumptionRecord>(&id)
+            }
         };
         is_lost.then_some((nonce_id, lost_at.unwrap_or(self.now)))
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use nestsig_records::call::{Call, CallError, Culprit, ErrorCode, SignCall};
-use nestsig_records::records::{Consumption, ConsumptionRecord, SessionRecord};
+use nestsig_records::records::{Consumption, SessionRecord};
 
 use super::history::{FaultPeriod, Period, RECOVERY_DURATION};
 use super::witnesses::WitnessSet;
@@ -89,6 +89,7 @@ impl Simulation {
             if self.is_impaired(path, reason, &faults)
                 || reason == "nonce_lost" && self.has_detected_copy(culprit, &period)
                 || reason == "late" && self.lacks_address(index, path)
+                || is_loss && self.has_lost_single_use_reply(path, &calls, &period)
             {
                 continue;
             }
@@ -101,11 +102,11 @@ impl Simulation {
                     || reason == "late" && lacks_time,
                 "promise 4: call {index} blames the healthy subtree {path:?} for {reason}: {error}"
             );
-            // A path ends at a group only if its report took longer than the margin, or is not due yet
-            // because the attempt with a reserved nonce outlasts the call.
-            let awaits_attempt = reason == "late"
-                && matches!(&self.calls[index].call, Call::Sign(call)
-                if call.nonce_id.is_some() && self.checkers.traffic.first_attempts.contains_key(&call.message));
+            // A path ends at a group only if its report took longer than the margin.
+            // A group without capabilities gets one request for a reserved nonce, which outlasts the call.
+            let awaits_single_use = reason == "late"
+                && matches!(&self.calls[index].call, Call::Sign(call) if call.nonce_id.is_some())
+                && self.cluster.spec.unannounced_nodes.contains(culprit);
             let may_share_short_round = reason == "late"
                 && self.calls.iter().any(|other| {
                     other.timeout < MIN_SUFFICIENT_TIMEOUT
@@ -114,7 +115,7 @@ impl Simulation {
             // A group without capabilities gets a query instead of a check, and its answer has no report.
             let lacks_report = is_loss && self.cluster.spec.unannounced_nodes.contains(culprit);
             assert!(
-                lacks_time || awaits_attempt || may_share_short_round || lacks_report,
+                lacks_time || awaits_single_use || may_share_short_round || lacks_report,
                 "promise 4: call {index} blames {path:?}, an ancestor of the faulty node, for {reason}: {error}"
             );
         }
@@ -195,14 +196,25 @@ impl Simulation {
         else {
             return false;
         };
-        let record = self.store.read_record::<ConsumptionRecord>(nonce_id, self.now);
+        let record = self.read_consumption(nonce_id, self.now);
         let period = period.start().saturating_sub(TAG_EXCHANGE_DURATION)..=*period.end();
         let faults = self.checkers.faults.list_faults(&period);
         self.cluster.spec.count_replicas(COORDINATOR) > 1
             && (period.start().is_zero() || faults.iter().any(|fault| fault.name == COORDINATOR))
-            && record.is_some_and(|record| {
-                matches!(record.consumption, Consumption::Session(other) if *other != **session_id)
-            })
+            && record.is_some_and(
+                |record| matches!(record, Consumption::Session(other) if *other != **session_id),
+            )
+    }
+
+    /// Returns whether `path` is a top-level child without capabilities, whose reply only a stopped coordinator had.
+    fn has_lost_single_use_reply(
+        &self,
+        path: &[String],
+        calls: &[&CallEntry],
+        period: &Period,
+    ) -> bool {
+        matches!(path, [child] if self.cluster.spec.unannounced_nodes.contains(child))
+            && calls.iter().any(|entry| self.has_stopped_by(entry.coordinator, *period.end()))
     }
 
     /// Returns whether anything but the last node of `path` can have used up its time during `period`.

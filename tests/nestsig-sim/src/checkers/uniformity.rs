@@ -75,7 +75,6 @@ impl ParentViews {
                 ParentRecord::Commit { header, .. } => (header.request_id, "reservation"),
                 ParentRecord::Sign(request) => (request.header.request_id, "sign"),
                 ParentRecord::Check { header, .. } => (header.request_id, "check"),
-                ParentRecord::CheckSigning(request) => (request.header.request_id, "signing check"),
                 ParentRecord::Trace { header } => (header.request_id, "trace"),
                 ParentRecord::Query { request_id, .. } => (request_id, "query"),
                 _ => continue,

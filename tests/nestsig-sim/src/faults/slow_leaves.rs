@@ -80,7 +80,10 @@ impl Simulation {
                 _ => return vec![record],
             };
             request.header.timeout = request.header.timeout.saturating_sub(delay);
-            let event = Event::InboundFrame { link, frame: encode_frame([record]) };
+            let event = Event::InboundFrame {
+                link,
+                frame: self.consume_reserved_nonces(id, encode_frame([record])),
+            };
             self.schedule_task(delay, move |simulation| {
                 if simulation.processes[id].connections.contains_key(&Socket::Inbound(link)) {
                     simulation.deliver_input(id, Input::Event(event));

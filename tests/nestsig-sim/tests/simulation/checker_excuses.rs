@@ -53,7 +53,7 @@ fn sign_with_slow_leaf(simulation: &mut Simulation) {
 
 #[test]
 fn restart_of_a_node_without_a_part_excuses_no_loss() {
-    assert_not_excused(PlantedBug::ReleaseBeforeCheck, "no attempt was sent", |simulation| {
+    assert_not_excused(PlantedBug::ReleaseBeforeSign, "no holder of", |simulation| {
         simulation.execute_call(create_reservation_call()).unwrap();
         restart_node(simulation, "compliance");
         restart_node(simulation, COORDINATOR);
@@ -63,7 +63,7 @@ fn restart_of_a_node_without_a_part_excuses_no_loss() {
 
 #[test]
 fn earlier_clone_of_a_holder_excuses_no_loss_without_a_conflict() {
-    assert_not_excused(PlantedBug::ReleaseBeforeCheck, "no attempt was sent", |simulation| {
+    assert_not_excused(PlantedBug::ReleaseBeforeSign, "no holder of", |simulation| {
         simulation.inject_fault("team-1", 0, Fault::MemoryClone);
         simulation.clear_faults("team-1", 0);
         simulation.run_for(Duration::from_secs(10));
@@ -74,7 +74,7 @@ fn earlier_clone_of_a_holder_excuses_no_loss_without_a_conflict() {
 
 #[test]
 fn short_stall_of_an_attempt_excuses_no_loss() {
-    assert_not_excused(PlantedBug::ReleaseBeforeSign, "nothing interrupted", |simulation| {
+    assert_not_excused(PlantedBug::ReleaseBeforeSign, "no holder of", |simulation| {
         simulation.execute_call(create_reservation_call()).unwrap();
         simulation.inject_fault("team-1", 0, Fault::SlowJobs(Duration::from_millis(300)));
         sign_with_reservation(simulation);
@@ -115,7 +115,7 @@ fn slow_leaf_or_stopped_witness_excuses_no_timeout() {
 
 #[test]
 fn earlier_unknown_outcome_excuses_no_interruption() {
-    assert_not_excused(PlantedBug::LossAsInterruption, "no interrupted run", |simulation| {
+    assert_not_excused(PlantedBug::LossAsInterruption, "had not signed", |simulation| {
         simulation.execute_call(create_reservation_call()).unwrap();
         let call = Call::Sign(simulation.create_counterparty_call("custody", 0, Some("n")));
         simulation.inject_fault(WITNESS, 0, Fault::Pause);
@@ -164,7 +164,7 @@ fn short_pause_or_store_outage_excuses_no_interruption() {
         },
     ];
     for scenario in scenarios {
-        assert_not_excused(PlantedBug::LossAsInterruption, "no interrupted run", scenario);
+        assert_not_excused(PlantedBug::LossAsInterruption, "had not signed", scenario);
     }
 }
 
@@ -194,7 +194,7 @@ fn add_unused_witness(simulation: &mut Simulation) {
 
 #[test]
 fn restart_of_an_unused_witness_excuses_no_loss() {
-    assert_not_excused(PlantedBug::ReleaseBeforeCheck, "no attempt was sent", |simulation| {
+    assert_not_excused(PlantedBug::ReleaseBeforeSign, "no holder of", |simulation| {
         add_unused_witness(simulation);
         simulation.execute_call(create_reservation_call()).unwrap();
         simulation.inject_fault(WITNESS, 1, Fault::Crash);

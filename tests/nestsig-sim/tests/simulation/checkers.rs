@@ -1,7 +1,10 @@
 //! Each checker detects a planted bug in the ordinary randomized runs.
 
+use std::time::Duration;
+
 use nestsig_sim::{Fault, Misbehavior, Options, PlantedBug, Simulation, Timing, run_seed};
 
+use crate::reservations::create_reserved_session;
 use crate::support::{create_spec, run_sessions};
 
 /// Asserts that `checker` reports `bug` with `detail`, in a seed that passes without it. In other
@@ -63,9 +66,21 @@ fn late_timers_violate_promise_4() {
     assert_detected(PlantedBug::LateTimers, "promise 4", "was answered after");
 }
 
+/// In a seeded run, the lost heartbeats close a link before any call names a culprit.
+fn run_behind_a_slow_leaf(planted_bug: Option<PlantedBug>) {
+    let options = Options { planted_bug, ..Options::default() };
+    let simulation = &mut Simulation::start(create_spec(), Timing::default(), 1, options);
+    let call = create_reserved_session(simulation, "n");
+    simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(5)));
+    let index = simulation.submit_call(call, Duration::from_millis(900)).unwrap();
+    simulation.wait_for_result(index).expect_err("the leaf is slower than the timeout");
+}
+
 #[test]
+#[should_panic(expected = "blames the healthy subtree")]
 fn timeout_of_a_healthy_child_violates_promise_4() {
-    assert_detected(PlantedBug::LostHeartbeats, "promise 4", "blames the healthy subtree");
+    std::thread::spawn(|| run_behind_a_slow_leaf(None)).join().expect("it passes without the bug");
+    run_behind_a_slow_leaf(Some(PlantedBug::LostHeartbeats));
 }
 
 #[test]

@@ -8,8 +8,8 @@ use nestsig_sim::{
     COORDINATOR, Fault, Misbehavior, Options, RecordDelay, Simulation, StoreFault, Timing,
 };
 
-use crate::claims::run_until_checked;
 use crate::reservations::{CHANNEL, create_reserved_session};
+use crate::reserved_attempts::run_until_attempt;
 use crate::support::*;
 
 const HELD_REQUESTS: Fault =
@@ -78,7 +78,7 @@ fn repeats_name_the_late_leaf_below_a_removed_address() {
         simulation.clear_faults(child, 0);
         simulation.run_for(Duration::from_secs(1));
         simulation.inject_fault("team-1", 0, HELD_REQUESTS);
-        run_until_checked(simulation, &call);
+        run_until_attempt(simulation, &call);
         simulation.run_for(Duration::from_millis(20));
         // The holder, which is replica 1, keeps running.
         simulation.reconfigure_replicas(

@@ -10,15 +10,14 @@ use nestsig_sim::{COORDINATOR, Fault, RecordDelay, Simulation};
 use crate::reservations::{CHANNEL, create_reserved_session};
 use crate::support::*;
 
-/// Stops coordinator 0 during a claimed attempt, and returns the index of a repeat with `timeout_ms`.
+/// Stops coordinator 0 during an attempt, and returns the index of a repeat with `timeout_ms`.
 fn repeat_interrupted_session(simulation: &mut Simulation, timeout_ms: u64) -> usize {
     simulation.run_for(Duration::from_secs(2));
     let call = create_reserved_session(simulation, "n");
     simulation.submit_to_replica(0, call.clone());
     let is_sent = (0..2000).any(|_| {
         simulation.run_for(Duration::from_millis(1));
-        simulation.read_metric("desk", "issued_nonces:reserved") == 1
-            && simulation.read_metric("desk-1", "issued_nonces:reserved") == 0
+        simulation.read_metric("desk-1", "signer_partial_signatures_total") == 1
     });
     assert!(is_sent);
     simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
@@ -33,8 +32,8 @@ fn start_distant_cluster() -> Simulation {
 
 #[test]
 fn repeat_names_a_leaf_only_while_it_delays_the_attempt() {
-    let late_leaf = format!("outcome_unknown {LEAF_PATH}:late");
-    for (pause_ms, expected) in [(2000, "outcome_unknown"), (6000, &late_leaf)] {
+    let silent_leaf = format!("failed {LEAF_PATH}:timeout");
+    for (pause_ms, expected) in [(2000, "ok"), (6000, &silent_leaf)] {
         let simulation = &mut start_distant_cluster();
         let index = repeat_interrupted_session(simulation, 5000);
         simulation.inject_fault("team-1", 0, Fault::SlowNetwork(Duration::from_millis(pause_ms)));
@@ -45,31 +44,27 @@ fn repeat_names_a_leaf_only_while_it_delays_the_attempt() {
 }
 
 #[test]
-fn last_trace_of_a_repeat_names_no_distant_subtree() {
+fn repeat_signs_in_a_distant_subtree() {
     for timeout_ms in (2300..3400).step_by(100) {
         let simulation = &mut start_distant_cluster();
         let index = repeat_interrupted_session(simulation, timeout_ms);
         let entries = simulation.wait_for_calls(index..index + 1);
-        assert_answers(&entries, &["outcome_unknown"], timeout_ms);
+        assert_answers(&entries, &["ok"], timeout_ms);
     }
 }
 
 #[test]
-fn second_repeat_names_no_child_that_is_busy_with_other_sessions() {
+fn further_repeats_sign_beside_other_sessions() {
     let simulation = &mut start_distant_cluster();
     let index = repeat_interrupted_session(simulation, 2000);
     let call = simulation.wait_for_calls(index..index + 1).remove(0).call;
     let indexes = [1, 1, 2, 2].map(|replica| simulation.submit_to_replica(replica, call.clone()));
     run_successful_sessions(simulation, "custody", 100, 3000);
-    assert_answers(
-        &simulation.wait_for_calls(indexes[0]..indexes[3] + 1),
-        &["outcome_unknown"],
-        (),
-    );
+    assert_answers(&simulation.wait_for_calls(indexes[0]..indexes[3] + 1), &["ok"], ());
 }
 
 #[test]
-fn repeat_behind_a_check_names_the_child_that_delays_it() {
+fn repeat_behind_an_approval_names_the_leaf_that_delays_it() {
     let mut spec = create_spec();
     let timeout = Duration::from_secs(60);
     let policy = Policy { approver_timeout: Some(timeout), ..Policy::default() };
@@ -86,12 +81,12 @@ fn repeat_behind_a_check_names_the_child_that_delays_it() {
         let index = simulation.submit_to_replica(0, call.clone());
         run_sessions(simulation, "small", rate_per_s, 2100);
         let entries = simulation.wait_for_calls(index..index + 1);
-        assert_answers(&entries, &["outcome_unknown desk:late"], rate_per_s);
+        assert_answers(&entries, &[&format!("outcome_unknown {LEAF_PATH}:late")], rate_per_s);
     }
 }
 
 #[test]
-fn last_retry_of_a_check_keeps_the_path_of_a_refusal() {
+fn last_retry_keeps_the_path_of_a_refusal() {
     let mut spec = create_distant_spec(150, false);
     let policy = Policy { max_signatures_per_second: NonZeroU32::new(1), ..Policy::default() };
     spec.policies.insert("team-1".into(), policy);
@@ -123,28 +118,23 @@ fn paused_leaf_below_an_own_auditor_gets_a_verdict_for_short_sessions() {
 }
 
 #[test]
-#[should_panic(expected = "a healthy holder was named")]
 fn session_that_lost_a_race_for_an_untagged_holder_names_no_holder() {
-    let unavailable = ["outcome_unknown ops:unavailable", "outcome_unknown desk:unavailable"];
-    let names_holder = |delay_ms: &u64| {
+    for delay_ms in 5..30 {
         let mut spec = create_spec().with_replicas(COORDINATOR, 2);
         spec.unannounced_nodes.extend(["ops".into(), "desk".into()]);
         let simulation = &mut start_simulation(spec);
         let first = create_reserved_session(simulation, "n");
         let second = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
         let index = simulation.submit_to_replica(0, first);
-        simulation.run_for(Duration::from_millis(*delay_ms));
+        simulation.run_for(Duration::from_millis(delay_ms));
         simulation.submit_to_replica(1, second.clone());
         for _ in 0..8 {
             simulation.submit_call(second.clone(), Duration::from_millis(250));
         }
         let entries = simulation.wait_for_calls(index..index + 10);
         assert_answers(&entries[..1], &["ok"], delay_ms);
-        assert_answers(&entries[1..2], &["conflict"], delay_ms);
-        assert_answers(&entries[2..], &["conflict", unavailable[0], unavailable[1]], delay_ms);
-        count_results(&entries, Some(ErrorCode::OutcomeUnknown)) > 0
-    };
-    assert_eq!((5..30).filter(names_holder).count(), 0, "a healthy holder was named");
+        assert_answers(&entries[1..], &["conflict"], delay_ms);
+    }
 }
 
 #[test]

@@ -68,10 +68,7 @@ fn backlog_drains_at_the_lowest_rate_limit() {
     }
 }
 
-/// See `journal/bugs/blame/failed-checks-fill-healthy-rate-limit.md`. Each session is checked repeatedly for its whole
-/// timeout, so the checks exceed the limit although the sessions do not.
 #[test]
-#[should_panic(expected = "ops/ops-1:rate_limited")]
 fn failing_approver_is_named_beside_a_rate_limit_above_the_load() {
     let mut spec = create_spec();
     spec.limits.max_reserved_nonces = 4096;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use nestsig_records::call::{Call, ErrorCode};
 use nestsig_sim::{COORDINATOR, CallIndex, ClusterSpec, Fault, Simulation};
 
-use crate::claims::run_until_checked;
-use crate::reservations::create_reserved_session;
+use crate::reservations::{copy_request, create_reserved_session};
+use crate::reserved_attempts::run_until_attempt;
 use crate::support::*;
 
 /// The parent, the child and the child's path of a link at each level above `team-1`.
@@ -15,17 +15,17 @@ const LINKS: [(&str, &str, &str); 3] = [
     ("desk", "region", "desk/region"),
     ("team", "team-1", LEAF_PATH),
 ];
-/// The shortest timeout of an attempt.
+/// The shortest timeout of a request to a child without capabilities.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Starts a session whose attempt waits for the paused `team-1`, on every link above it.
 fn start_stalled_attempt(spec: ClusterSpec) -> (Simulation, Call, CallIndex) {
     let mut simulation = start_simulation(spec);
     let call = create_reserved_session(&mut simulation, "n");
-    let index = run_until_checked(&mut simulation, &call);
+    let index = run_until_attempt(&mut simulation, &call);
     simulation.inject_fault("team-1", 0, Fault::Pause);
     simulation.run_for(Duration::from_millis(100));
-    assert_eq!(simulation.read_metric("team-2", "issued_nonces:reserved"), 0);
+    assert_eq!(simulation.read_metric("team-2", "signer_partial_signatures_total"), 1);
     (simulation, call, index)
 }
 
@@ -47,7 +47,9 @@ fn changed_or_restored_address_loses_no_sent_attempt() {
                 let address_count = simulation.count_dialed_addresses(parent, child);
                 aliases.iter().for_each(|alias| set_alias(&mut simulation, child, alias));
                 simulation.clear_faults("team-1", 0);
-                simulation.wait_for_result(index).expect("the old link delivers the reply");
+                simulation
+                    .wait_for_result(index)
+                    .expect("the old or the new link delivers the reply");
                 simulation.run_for(Duration::from_secs(1));
                 assert_eq!(simulation.count_dialed_addresses(parent, child), address_count);
                 let call = create_reserved_session(&mut simulation, "m");
@@ -75,16 +77,18 @@ fn address_that_changes_at_any_step_of_a_session_loses_no_reservation() {
 }
 
 #[test]
-fn removed_child_completes_a_sent_attempt() {
-    let (mut simulation, _, index) = start_stalled_attempt(create_spec());
+fn removed_child_keeps_a_sent_attempt_until_it_is_configured_again() {
+    let (mut simulation, call, index) = start_stalled_attempt(create_spec());
     simulation.reconfigure_replicas(
         |spec| spec.topology.trees.retain(|name, _| name.as_str() != "custody"),
         |name, _| name == COORDINATOR,
     );
     simulation.run_for(Duration::from_millis(100));
     simulation.clear_faults("team-1", 0);
-    simulation.wait_for_result(index).expect("the old link delivers the reply");
+    assert_eq!(simulation.wait_for_result(index).unwrap_err().code, ErrorCode::OutcomeUnknown);
     assert_eq!(simulation.count_dialed_addresses(COORDINATOR, "desk"), 0);
+    simulation.reconfigure_replicas(|spec| *spec = create_spec(), |name, _| name == COORDINATOR);
+    simulation.execute_call(call).unwrap();
 }
 
 #[test]
@@ -93,32 +97,34 @@ fn stalled_leaf_below_a_changed_address_is_named() {
         let (mut simulation, call, index) = start_stalled_attempt(create_spec());
         set_alias(&mut simulation, child, "second");
         let result = simulation.wait_for_result(index);
-        assert_culprit(&result, ErrorCode::OutcomeUnknown, LEAF_PATH, "late");
+        assert_culprit(&result, ErrorCode::Failed, LEAF_PATH, "timeout");
         simulation.clear_faults("team-1", 0);
-        simulation.execute_call(call).expect("the attempt has not expired");
+        let call = copy_request(&mut simulation, &call);
+        simulation.execute_call(call).expect("the holders keep the nonce");
     }
 }
 
 #[test]
-fn removed_link_that_closes_fails_its_attempt_at_once_and_is_not_dialed_again() {
+fn crash_behind_a_changed_address_is_named_and_the_old_one_is_not_dialed_again() {
     for (parent, child, path) in LINKS {
-        let (mut simulation, _, index) = start_stalled_attempt(create_spec());
+        let (mut simulation, _, index) = start_stalled_attempt(create_device_spec(child));
         set_alias(&mut simulation, child, "second");
         simulation.inject_fault(child, 0, Fault::Crash);
-        assert_culprit(
-            &simulation.wait_for_result(index),
-            ErrorCode::NonceLost,
-            path,
-            "nonce_lost",
-        );
+        assert_culprit(&simulation.wait_for_result(index), ErrorCode::Failed, path, "timeout");
         assert_eq!(simulation.count_dialed_addresses(parent, child), 1);
     }
 }
 
+fn create_device_spec(name: &str) -> ClusterSpec {
+    let mut spec = create_spec();
+    spec.unannounced_nodes.insert(name.into());
+    spec
+}
+
 #[test]
-fn silent_removed_link_delays_no_other_session_and_ends_with_its_attempt() {
+fn silent_removed_link_of_a_device_delays_no_other_session_and_ends_with_its_request() {
     for (parent, child, _) in LINKS {
-        let (mut simulation, call, _) = start_stalled_attempt(create_spec());
+        let (mut simulation, call, _) = start_stalled_attempt(create_device_spec(child));
         simulation.stall_link(parent, 0, child);
         simulation.clear_faults("team-1", 0);
         set_alias(&mut simulation, child, "second");
@@ -127,7 +133,8 @@ fn silent_removed_link_delays_no_other_session_and_ends_with_its_attempt() {
         simulation.execute_call(other_call).expect("the new address signs");
         simulation.run_for(ATTEMPT_TIMEOUT);
         assert_eq!(simulation.count_dialed_addresses(parent, child), 1);
-        let error = simulation.execute_call(call).expect_err("the reply never arrives");
-        assert_eq!(error.code, ErrorCode::NonceLost);
+        // Only the emulated signer consumes its nonce. A group keeps its reply.
+        let code = simulation.execute_call(call).err().map(|error| error.code);
+        assert_eq!(code, (child == "team-1").then_some(ErrorCode::NonceLost));
     }
 }

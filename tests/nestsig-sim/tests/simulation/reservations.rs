@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nestsig_records::call::{
     Answer, Call, CallError, ErrorCode, MIN_TIMEOUT, Reservation, ReservationState, SessionResult,
+    SignCall,
 };
 use nestsig_sim::{COORDINATOR, Fault, Simulation, StoreFault};
 
@@ -35,6 +36,13 @@ pub(crate) fn execute_on_replica(
 ) -> Result<Answer, CallError> {
     let index = simulation.submit_to_replica(replica, call.clone());
     simulation.wait_for_result(index)
+}
+
+/// Returns the request of `call` under a new session ID.
+pub(crate) fn copy_request(simulation: &mut Simulation, call: &Call) -> Call {
+    let Call::Sign(call) = call else { panic!("expected a session") };
+    let session_id = simulation.create_sign_call("custody").session_id;
+    Call::Sign(SignCall { session_id, ..call.clone() })
 }
 
 /// Queries `nonce_id` on the coordinator with the index `replica`.
@@ -138,9 +146,10 @@ fn coordinator_without_a_link_claims_no_nonce_that_a_peer_can_use() {
 }
 
 #[test]
-fn nonce_that_a_crashed_coordinator_has_spent_at_a_child_without_checks_is_interrupted() {
-    let mut spec = create_spec();
-    spec.unannounced_nodes.insert("ops".into());
+fn nonce_that_a_crashed_coordinator_has_spent_at_a_child_without_binding_is_lost() {
+    let topology = TOPOLOGY.replace(r#"custody = ["ops", "#, r#"custody = ["compliance", "#);
+    let mut spec = nestsig_sim::ClusterSpec::new(&topology);
+    spec.unannounced_nodes.insert("compliance".into());
     let simulation = &mut start_simulation(spec);
     reserve_nonce(simulation, "n");
     simulation.inject_fault("desk-1", 0, Fault::SerialSigning(Duration::from_secs(1)));
@@ -150,7 +159,12 @@ fn nonce_that_a_crashed_coordinator_has_spent_at_a_child_without_checks_is_inter
     simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
     simulation.inject_fault("desk", 0, Fault::SlowJobs(MIN_TIMEOUT));
     simulation.clear_faults(COORDINATOR, 0);
-    assert_culprit(&simulation.execute_call(call), ErrorCode::NonceLost, "ops", "interrupted");
+    assert_culprit(
+        &simulation.execute_call(call),
+        ErrorCode::NonceLost,
+        "compliance",
+        "nonce_lost",
+    );
 }
 
 #[test]

@@ -9,6 +9,7 @@ use nestsig_wire::{NonceId, NonceState};
 use super::Round;
 use crate::fanout::holders::HolderSearch;
 use crate::fanout::round::Reply;
+use crate::fanout::single_use::SingleUseSignings;
 use crate::fanout::{ChildNonce, ReplicaSet};
 
 /// The replicas that one round asks about its reserved nonces.
@@ -19,9 +20,14 @@ pub(super) struct Targets {
     pub(super) searches: Vec<HolderSearch>,
 }
 
-pub(super) fn select_targets(replicas: &ReplicaSet, nonces: &[ChildNonce]) -> Targets {
+/// Omits the nonces that a signing request of this node has consumed, since it has their replies or awaits them.
+pub(super) fn select_targets(
+    replicas: &ReplicaSet,
+    single_use: &SingleUseSignings,
+    nonces: &[ChildNonce],
+) -> Targets {
     let mut targets = Targets::default();
-    for nonce in nonces {
+    for nonce in nonces.iter().filter(|nonce| !single_use.contains_nonce(replicas, nonce)) {
         if let Some(search) = replicas.plan_search(nonce) {
             let create_request = |peer: &PeerId| (*peer, nonce.id, replicas[*peer].is_connected());
             targets.requests.extend(search.candidates.iter().map(create_request));
@@ -35,18 +41,6 @@ pub(super) fn select_targets(replicas: &ReplicaSet, nonces: &[ChildNonce]) -> Ta
 }
 
 impl<T> Round<T> {
-    /// Lists the entries in the search of `peer`, if it has one, whose replicas may still be the holder.
-    pub(super) fn list_open_candidates(
-        &self,
-        peer: PeerId,
-    ) -> impl Iterator<Item = &(PeerId, Reply)> {
-        let search = self.searches.iter().find(|search| search.candidates.contains(&peer));
-        self.replies.iter().filter(move |(other, reply)| {
-            search.is_some_and(|search| search.candidates.contains(other))
-                && !matches!(reply, Reply::State(NonceState::Live))
-        })
-    }
-
     /// Returns what the answer `state` of `peer`, whose reply is still missing, means for this round.
     pub(super) fn interpret_state(
         &mut self,

@@ -1,4 +1,4 @@
-//! A session loses its reserved nonce only if a holder does, or if its attempt was sent and interrupted.
+//! A session loses its reserved nonce only if a holder does.
 
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -8,11 +8,10 @@ use nestsig_records::call::{Call, ErrorCode, MIN_TIMEOUT, ReservationState, Sign
 use nestsig_records::records::{ConsumptionRecord, SessionRecord};
 use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation, StoreFault, WITNESS};
 
-use crate::reservations::{CHANNEL, create_reserved_session, execute_on_replica, query_state};
+use crate::reservations::{copy_request, create_reserved_session, execute_on_replica, query_state};
 use crate::support::*;
-use crate::takeovers::run_until_decided;
 
-/// It exceeds the timeout of an attempt.
+/// It exceeds every timeout, and closes the links of a paused process.
 const LONG_FAULT_DURATION: Duration = Duration::from_secs(20);
 const ROUND_TRIP: Duration = Duration::from_millis(200);
 
@@ -22,8 +21,8 @@ fn create_distant_spec(coordinator_count: usize) -> ClusterSpec {
     spec
 }
 
-/// Submits `call` to coordinator 0, and runs until its check has passed.
-pub(crate) fn run_until_checked(simulation: &mut Simulation, call: &Call) -> usize {
+/// Submits `call` to coordinator 0, and runs until its first attempt is being prepared.
+pub(crate) fn run_until_attempt(simulation: &mut Simulation, call: &Call) -> usize {
     let attempt_count = simulation.read_metric(COORDINATOR, "attempts_total");
     let index = simulation.submit_to_replica(0, call.clone());
     run_until_next_attempt(simulation, attempt_count);
@@ -31,11 +30,17 @@ pub(crate) fn run_until_checked(simulation: &mut Simulation, call: &Call) -> usi
 }
 
 pub(crate) fn run_until_next_attempt(simulation: &mut Simulation, attempt_count: usize) {
-    let is_checked = (0..10_000).any(|_| {
+    let is_started = (0..10_000).any(|_| {
         simulation.run_for(Duration::from_micros(100));
         simulation.read_metric(COORDINATOR, "attempts_total") > attempt_count
     });
-    assert!(is_checked);
+    assert!(is_started);
+}
+
+/// Repeats `call` with enough time for a leaf that holds each request for 7 s, behind an earlier one.
+fn execute_with_long_timeout(simulation: &mut Simulation, call: Call) {
+    let index = simulation.submit_call(call, LONG_FAULT_DURATION).unwrap();
+    simulation.wait_for_result(index).unwrap();
 }
 
 #[test]
@@ -48,36 +53,22 @@ fn silent_holder_at_any_level_is_named_and_keeps_its_reservation() {
             simulation.run_for(Duration::from_secs(1));
             let call = create_reserved_session(simulation, "n");
             simulation.inject_fault(name, 0, fault);
-            assert_culprit(&simulation.execute_call(call), ErrorCode::Failed, path, "timeout");
+            assert_culprit(
+                &simulation.execute_call(call.clone()),
+                ErrorCode::Failed,
+                path,
+                "timeout",
+            );
             simulation.run_for(LONG_FAULT_DURATION);
             simulation.clear_faults(name, 0);
-            let call = simulation.create_counterparty_call("custody", CHANNEL, Some("n"));
-            simulation.execute_call(Call::Sign(call)).unwrap();
+            let call = copy_request(simulation, &call);
+            simulation.execute_call(call).unwrap();
         }
     }
 }
 
 #[test]
-fn check_that_outlasts_its_bookings_is_repeated() {
-    let (mut spec, timeout) = (create_spec(), Duration::from_secs(60));
-    let policy = Policy { approver_timeout: Some(timeout), ..Policy::default() };
-    spec.policies.insert("team-1".into(), policy);
-    let simulation = &mut start_simulation(spec);
-    let call = create_reserved_session(simulation, "n");
-    // The approval takes at least a tenth of this.
-    simulation.inject_fault("team-1", 0, Fault::SlowJobs(Duration::from_secs(45)));
-    let index = simulation.submit_call(call, timeout).unwrap();
-    simulation.run_for(Duration::from_millis(100));
-    simulation.clear_faults("team-1", 0);
-    simulation.run_for(Duration::from_secs(4));
-    // Only a second check finds this before the nonce is claimed.
-    simulation.inject_fault("ops-1", 0, Fault::Freeze);
-    assert_culprit(&simulation.wait_for_result(index), ErrorCode::Failed, "ops/ops-1", "refused");
-    assert_eq!(query_state(simulation, 0, "n"), ReservationState::Live);
-}
-
-#[test]
-fn sessions_that_waited_in_their_checks_are_not_rejected() {
+fn sessions_that_waited_for_a_witness_are_not_rejected() {
     let mut spec = create_spec().with_replicas(WITNESS, 2);
     spec.limits.max_reserved_nonces = 1024;
     spec.link_delays.insert("desk".into(), Duration::from_millis(40));
@@ -144,63 +135,73 @@ fn call_with_any_timeout_leaves_its_session_to_a_repeat() {
 }
 
 #[test]
-fn attempt_outlives_its_call() {
-    let simulation = &mut start_simulation(create_spec());
-    let call = create_reserved_session(simulation, "n");
-    simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(5)));
-    assert_culprit(
-        &simulation.execute_call(call.clone()),
-        ErrorCode::OutcomeUnknown,
-        LEAF_PATH,
-        "late",
-    );
-    simulation.run_for(LONG_FAULT_DURATION);
-    simulation.execute_call(call).unwrap();
+fn slow_device_signs_for_a_repeat_and_a_slow_signer_needs_a_longer_timeout() {
+    for is_device in [true, false] {
+        let mut spec = create_spec();
+        spec.unannounced_nodes.extend(is_device.then(|| "team-1".into()));
+        let simulation = &mut start_simulation(spec);
+        let call = create_reserved_session(simulation, "n");
+        simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(5)));
+        let result = simulation.execute_call(call.clone());
+        assert_culprit(&result, ErrorCode::OutcomeUnknown, LEAF_PATH, "late");
+        simulation.run_for(LONG_FAULT_DURATION);
+        if is_device {
+            simulation.execute_call(call).unwrap();
+        } else {
+            execute_with_long_timeout(simulation, call);
+        }
+    }
 }
 
 #[test]
 fn stalled_attempt_and_its_repeats_on_any_coordinator_name_the_leaf() {
-    for fault in [Fault::Pause, Fault::SerialSigning(Duration::from_secs(7))] {
+    for (fault, code, reason) in [
+        (Fault::Pause, ErrorCode::Failed, "timeout"),
+        (Fault::SerialSigning(Duration::from_secs(7)), ErrorCode::OutcomeUnknown, "late"),
+    ] {
         let simulation = &mut start_simulation(create_distant_spec(2));
         let call = create_reserved_session(simulation, "n");
-        let index = run_until_checked(simulation, &call);
+        let index = run_until_attempt(simulation, &call);
         simulation.inject_fault("team-1", 0, fault);
         let repeats = [0, 1, 1].map(|replica| {
             simulation.run_for(Duration::from_millis(100));
             simulation.submit_to_replica(replica, call.clone())
         });
         for index in repeats.into_iter().chain([index]) {
-            let result = simulation.wait_for_result(index);
-            assert_culprit(&result, ErrorCode::OutcomeUnknown, LEAF_PATH, "late");
+            assert_culprit(&simulation.wait_for_result(index), code, LEAF_PATH, reason);
         }
         simulation.clear_faults("team-1", 0);
         simulation.run_for(LONG_FAULT_DURATION);
+        let call = if code == ErrorCode::Failed { copy_request(simulation, &call) } else { call };
         simulation.execute_call(call).unwrap();
     }
 }
 
 #[test]
-fn attempt_that_reaches_its_own_timeout_is_recorded_with_the_late_leaf() {
+fn attempt_that_times_out_keeps_its_nonce() {
     for coordinator_pause_ms in [0, 100, 2100] {
         let simulation = &mut start_simulation(create_spec());
         let call = create_reserved_session(simulation, "n");
         simulation.inject_fault("team-1", 0, Fault::SerialSigning(LONG_FAULT_DURATION));
-        run_until_checked(simulation, &call);
+        run_until_attempt(simulation, &call);
         simulation.run_for(Duration::from_millis(20));
         simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
         simulation.run_for(Duration::from_millis(coordinator_pause_ms));
         simulation.clear_faults(COORDINATOR, 0);
         simulation.run_for(LONG_FAULT_DURATION);
-        assert_culprit(&simulation.execute_call(call), ErrorCode::NonceLost, LEAF_PATH, "late");
+        let result = simulation.execute_call(call.clone());
+        assert_culprit(&result, ErrorCode::OutcomeUnknown, LEAF_PATH, "late");
+        simulation.clear_faults("team-1", 0);
+        simulation.execute_call(call).unwrap();
     }
 }
 
 #[test]
-fn repeats_wait_for_a_coordinator_that_pauses_at_any_step() {
+fn repeats_sign_beside_a_coordinator_that_pauses_at_any_step() {
     let simulation = &mut start_simulation(create_distant_spec(3));
     for step in 0..30 {
         let call = create_reserved_session(simulation, &format!("n{step}"));
-        run_until_checked(simulation, &call);
+        run_until_attempt(simulation, &call);
         simulation.run_for(Duration::from_micros(400 * step));
         simulation.inject_fault(COORDINATOR, 0, Fault::Pause);
         simulation.submit_to_replica(1, call.clone());
@@ -214,14 +215,11 @@ fn repeats_wait_for_a_coordinator_that_pauses_at_any_step() {
 }
 
 #[test]
-fn one_repeat_takes_over_the_unsent_claim_of_a_crashed_coordinator() {
+fn repeat_completes_the_claim_of_a_crashed_coordinator() {
     for coordinator_count in [1, 3] {
         let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
         let call = create_reserved_session(simulation, "n");
-        let index = match coordinator_count {
-            1 => run_until_checked(simulation, &call),
-            _ => run_until_decided(simulation, &call),
-        };
+        let index = run_until_attempt(simulation, &call);
         simulation.set_store_fault(Some(StoreFault::LostAcknowledgements));
         simulation.wait_for_result(index).unwrap_err();
         assert!(simulation.has_record::<ConsumptionRecord>("n"));
@@ -230,9 +228,6 @@ fn one_repeat_takes_over_the_unsent_claim_of_a_crashed_coordinator() {
         simulation.clear_faults(COORDINATOR, 0);
         for replica in 0..coordinator_count {
             simulation.submit_to_replica(replica, call.clone());
-        }
-        if coordinator_count > 1 {
-            simulation.run_for(LONG_FAULT_DURATION);
         }
         simulation.execute_call(call).unwrap();
         simulation.check_quiescence();
@@ -246,20 +241,18 @@ fn repeat_signs_after_a_crash_of_the_coordinator_at_any_step() {
         let delays = (0..20).map(|step| Duration::from_micros(500 * step));
         for (index, delay) in delays.chain([ROUND_TRIP / 2, ROUND_TRIP]).enumerate() {
             let call = create_reserved_session(simulation, &format!("n{index}"));
-            run_until_checked(simulation, &call);
+            run_until_attempt(simulation, &call);
             simulation.run_for(delay);
             simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
             simulation.clear_faults(COORDINATOR, 0);
-            simulation.submit_to_replica(coordinator_count - 1, call.clone());
-            simulation.run_for(LONG_FAULT_DURATION);
-            simulation.execute_call(call).unwrap();
+            execute_on_replica(simulation, coordinator_count - 1, &call).unwrap();
         }
         simulation.check_quiescence();
     }
 }
 
 #[test]
-fn verdict_of_a_takeover_check_leaves_the_session_to_a_later_repeat() {
+fn verdict_after_a_crash_of_the_coordinator_leaves_the_nonce_to_a_new_session() {
     for (name, fault, reason) in [
         ("desk", Fault::Pause, "timeout"),
         ("compliance", Fault::Pause, "timeout"),
@@ -272,29 +265,30 @@ fn verdict_of_a_takeover_check_leaves_the_session_to_a_later_repeat() {
         spec.link_delays.insert("team-1".into(), ROUND_TRIP);
         let simulation = &mut start_simulation(spec);
         let call = create_reserved_session(simulation, "n");
-        run_until_checked(simulation, &call);
+        run_until_attempt(simulation, &call);
         simulation.run_for(ROUND_TRIP / 2);
         simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
         simulation.clear_faults(COORDINATOR, 0);
         simulation.run_for(Duration::from_secs(2));
         simulation.inject_fault(name, 0, fault);
         let result = simulation.execute_call(call.clone());
-        assert_culprit(&result, ErrorCode::OutcomeUnknown, name, reason);
+        assert_culprit(&result, ErrorCode::Failed, name, reason);
         simulation.run_for(LONG_FAULT_DURATION);
         simulation.clear_faults(name, 0);
         simulation.run_for(LONG_FAULT_DURATION);
+        let call = copy_request(simulation, &call);
         simulation.execute_call(call).unwrap();
         simulation.check_quiescence();
     }
 }
 
 #[test]
-fn takeover_names_the_leaf_that_delays_the_earlier_attempt_or_its_own() {
-    for is_sent in [true, false] {
+fn repeat_after_a_crash_names_the_leaf_that_delays_it() {
+    for is_store_working in [true, false] {
         let simulation = &mut start_simulation(create_distant_spec(1));
         let call = create_reserved_session(simulation, "n");
         simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(7)));
-        simulation.set_store_fault((!is_sent).then_some(StoreFault::LostAcknowledgements));
+        simulation.set_store_fault((!is_store_working).then_some(StoreFault::LostAcknowledgements));
         execute_on_replica(simulation, 0, &call).unwrap_err();
         simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
         simulation.set_store_fault(None);
@@ -302,7 +296,7 @@ fn takeover_names_the_leaf_that_delays_the_earlier_attempt_or_its_own() {
         let result = simulation.execute_call(call.clone());
         assert_culprit(&result, ErrorCode::OutcomeUnknown, LEAF_PATH, "late");
         simulation.run_for(LONG_FAULT_DURATION);
-        simulation.execute_call(call).unwrap();
+        execute_with_long_timeout(simulation, call);
     }
 }
 
@@ -312,12 +306,12 @@ fn repeat_signs_after_a_shutdown_during_a_stalled_attempt() {
         let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
         let call = create_reserved_session(simulation, "n");
         simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(6)));
-        run_until_checked(simulation, &call);
+        run_until_attempt(simulation, &call);
         simulation.inject_fault(COORDINATOR, 0, Fault::GracefulRestart);
         simulation.run_for(Duration::from_secs(4));
         simulation.submit_to_replica(0, call.clone());
         simulation.run_for(LONG_FAULT_DURATION);
-        simulation.execute_call(call).unwrap();
+        execute_with_long_timeout(simulation, call);
     }
 }
 
@@ -330,7 +324,7 @@ fn store_fault_at_any_step_loses_no_outcome() {
         {
             let simulation = &mut start_simulation(create_distant_spec(1));
             let call = create_reserved_session(simulation, "n");
-            run_until_checked(simulation, &call);
+            run_until_attempt(simulation, &call);
             if is_refused {
                 simulation.inject_fault("team-1", 0, Fault::Freeze);
             }
@@ -370,7 +364,7 @@ fn burst_waits_for_a_rate_limit() {
         (0..50).map(|index| create_reserved_session(simulation, &format!("n{index}"))),
     );
     for call in &calls {
-        simulation.submit_to_replica(0, call.clone());
+        simulation.submit_call(call.clone(), LONG_FAULT_DURATION);
     }
     simulation.run_for(Duration::from_millis(2050));
     assert_eq!(simulation.read_metric("team-1", "signer_partial_signatures_total"), 30);
@@ -446,10 +440,15 @@ fn stopped_leaf_below_a_group_without_checks_is_named_and_keeps_its_reservation(
         let call = create_reserved_session(simulation, "n");
         simulation.inject_fault("team-1", 0, Fault::Pause);
         simulation.run_for(LONG_FAULT_DURATION);
-        assert_culprit(&simulation.execute_call(call), ErrorCode::Failed, LEAF_PATH, "timeout");
+        assert_culprit(
+            &simulation.execute_call(call.clone()),
+            ErrorCode::Failed,
+            LEAF_PATH,
+            "timeout",
+        );
         simulation.clear_faults("team-1", 0);
-        let call = simulation.create_counterparty_call("custody", CHANNEL, Some("n"));
-        simulation.execute_call(Call::Sign(call)).unwrap();
+        let call = copy_request(simulation, &call);
+        simulation.execute_call(call).unwrap();
     }
 }
 
@@ -473,45 +472,32 @@ fn stalled_claim_leaves_a_slow_tree_the_timeout_of_its_call() {
 
 #[test]
 fn session_signs_on_a_store_that_delays_every_claim() {
-    // On a shared store, a claim takes two operations and its decision one.
-    for (coordinator_count, latency_ms, is_first_claim_sent) in
-        [(2, 1500, true), (2, 5000, false), (1, 5000, false), (1, 15_000, false)]
-    {
+    for (coordinator_count, latency_ms) in [(2, 1500), (2, 5000), (1, 5000), (1, 15_000)] {
         let simulation = &mut start_simulation(create_distant_spec(coordinator_count));
         let call = create_reserved_session(simulation, "n");
         let Call::Sign(SignCall { session_id, .. }) = &call else { panic!("expected a session") };
-        run_until_checked(simulation, &call);
+        run_until_attempt(simulation, &call);
         let latency = Duration::from_millis(latency_ms);
         simulation.set_store_latency(latency);
         simulation.run_for(16 * latency);
         assert!(simulation.has_record::<SessionRecord>(session_id), "{latency:?}");
-        assert_eq!(simulation.has_record::<ConsumptionRecord>("1/n"), !is_first_claim_sent);
         simulation.set_store_latency(Duration::ZERO);
         simulation.execute_call(call).unwrap();
     }
 }
 
 #[test]
-fn check_is_repeated_after_a_stalled_decision() {
+fn freeze_during_a_stalled_claim_loses_no_session() {
     for replica in [0, 1] {
         let simulation = &mut start_simulation(create_distant_spec(2));
         let call = create_reserved_session(simulation, "n");
-        run_until_checked(simulation, &call);
+        run_until_attempt(simulation, &call);
         simulation.set_store_fault(Some(StoreFault::Outage));
         simulation.run_for(LONG_FAULT_DURATION);
         simulation.inject_fault("team-1", 0, Fault::Freeze);
         simulation.set_store_fault(None);
         simulation.run_for(LONG_FAULT_DURATION);
         simulation.clear_faults("team-1", 0);
-        // Only coordinator 0 knows that it has abandoned its claim. Its peer waits for that claim's timeout.
-        if replica == 1 {
-            let claim: ConsumptionRecord = simulation.read_record("n").unwrap();
-            let index = simulation.submit_to_replica(replica, call.clone());
-            let error = simulation.wait_for_result(index).unwrap_err();
-            assert_eq!(error.code, ErrorCode::OutcomeUnknown);
-            let latency = simulation.get_call(index).latency;
-            simulation.run_for(claim.get_attempt_timeout().unwrap() - latency);
-        }
         execute_on_replica(simulation, replica, &call).unwrap();
     }
 }

@@ -1,0 +1,95 @@
+//! Signing requests and queries for reserved nonces.
+//!
+//! A task borrows its [`Payload`] from the nonce's entry. If it is refused or times out, it returns the unused
+//! nonce, or the signature that has replaced it. So only the end of the nonce's incarnation, or an invalid
+//! request, loses a reservation.
+
+use std::time::Instant;
+
+use nestsig_signer_core::IncarnationId;
+use nestsig_wire::report::Reason;
+use nestsig_wire::{NonceState, SigningContext};
+
+use super::Signer;
+use super::policy::Rule;
+use super::signing::{Payload, SigningTask};
+use crate::parents::{Query, Request, ReservationKey};
+
+impl Signer {
+    /// Answers `request` with a kept reply, joins it to the task that has its nonce `key`, or starts a task.
+    pub(super) fn handle_reserved_signing(
+        &mut self,
+        now: Instant,
+        key: ReservationKey,
+        request: Request,
+        context: Box<SigningContext>,
+    ) {
+        let violated_rule = self.policy.check_rules(&self.parents, &request, &context.selector);
+        if let Some(rule) = violated_rule {
+            return self.replies.refuse_request(&mut self.parents, request, context, rule);
+        }
+        if let Some(signature) = self.parents.get_kept_reply(&request) {
+            return self.parents.send_partial_signature(now, request, signature);
+        }
+        let joined = &mut self.replies.joined_requests;
+        if let Some(incarnation_id) = joined.get_incarnation(&key) {
+            return joined.insert_request(key, incarnation_id, request);
+        }
+        // A signature would wait for that witness for as long as it stalls.
+        let is_usable = |payload: &mut Payload| match payload {
+            Payload::Nonce(nonce) => self.witnesses.is_responsive(now, nonce.incarnation_id()),
+            Payload::Signature(..) => true,
+        };
+        let value = self.parents.get_reserved_value(&request);
+        let reason = if value.is_some() { Reason::Unavailable } else { Reason::NonceLost };
+        let Some(payload) = value.and_then(|value| value.take_if(is_usable)) else {
+            return self.parents.reject_request(request, reason);
+        };
+        let task =
+            SigningTask::new(request.copy_description(), context, payload.get_incarnation_id());
+        joined.insert_request(key, task.incarnation_id, request);
+        match payload {
+            Payload::Nonce(nonce) => {
+                let bound_at = self.parents.get_binding_time(&task.request).unwrap_or(now);
+                self.throttle.insert_task(bound_at, (task, nonce));
+                self.resume_throttled_tasks(now)
+            }
+            Payload::Signature(signature, _) => self.finished_tasks.push((task, signature)),
+        }
+    }
+
+    /// Ends the requests whose tasks have outlasted them.
+    pub(super) fn expire_joined_requests(&mut self, now: Instant) {
+        while let Some((incarnation_id, requests)) = self.replies.joined_requests.pop_expired(now) {
+            let reason = self.find_stall_reason(now, incarnation_id);
+            for request in requests {
+                match reason {
+                    Some(reason) => self.parents.reject_request(request, reason),
+                    None => self.parents.drop_request(request),
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_query(&mut self, now: Instant, query: Query) {
+        let state = match self.parents.get_queried_nonce(&query) {
+            Some(Payload::Nonce(nonce))
+                if !self.witnesses.is_responsive(now, nonce.incarnation_id()) =>
+            {
+                NonceState::Unknown
+            }
+            _ => NonceState::Live,
+        };
+        self.parents.send_nonce_state(now, query, state);
+    }
+
+    /// Returns what keeps a task with a nonce of `incarnation_id` from ending, other than time.
+    fn find_stall_reason(&mut self, now: Instant, incarnation_id: IncarnationId) -> Option<Reason> {
+        if self.policy.is_frozen() {
+            return Some(Rule::Frozen.get_reason());
+        }
+        let is_blocked = !self.witnesses.is_responsive(now, incarnation_id)
+            || self.replies.probe_audit_log_failure(now);
+        is_blocked.then_some(Reason::Unavailable)
+    }
+}
