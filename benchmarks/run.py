@@ -19,6 +19,7 @@ from pathlib import Path
 
 import channels
 import held_rate
+import reconciliation
 import tail
 from audit import run_audit_log
 from cluster import ROOT, Cluster, Json, fetch_page, start_cluster
@@ -200,6 +201,7 @@ SCENARIOS = {
         run_audit_log,
         *held_rate.SCENARIOS,
         *channels.SCENARIOS,
+        *reconciliation.SCENARIOS,
         *tail.SCENARIOS,
     )
 }

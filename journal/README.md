@@ -20,6 +20,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [revocations](revocations.md) | Revocations that outlast a restore |
 | [failure-reports](failure-reports.md) | Cheap dummy slots that hide the depth of a failure |
 | [nonce-reservations](nonce-reservations.md) | Nonces reserved for a counterparty |
+| [quota-reconciliation](quota-reconciliation.md) | Listing what the tree holds, in place of a log of cancellations |
 | [signer-isolation](signer-isolation.md) | What a secret key must trust |
 | [client-verification](client-verification.md) | Pinned keys, and verifying a coordinator's answers |
 | [api-quotas](api-quotas.md) | What a peer can make the API hold |

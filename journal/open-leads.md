@@ -10,9 +10,9 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Blame | A build that only started sealing jobs before its flush had one session of 36 ms, against a limit of 15, in `no_session_fails_when_any_one_process_is_lost`. |
 | Blame | Behind a leaf at depth 3 that holds every request for 0.8 s, at 100 sessions/s, a simulated call named the top group as `late`. |
 | Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. |
-| Checkers | The simulator does not replay cancellations. While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
+| Checkers | While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
 | Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. |
-| Links | The entries and cancellation queues of removed replicas are never freed. |
+| Links | The entries of removed replicas are never freed. |
 | Checkers | The fault harness's per-minute figures count no session of `--channel-updates`. |
 | Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |

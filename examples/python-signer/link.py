@@ -3,6 +3,7 @@
 Each record takes effect when it is read. Curve arithmetic is queued, so no query waits for it.
 """
 
+import asyncio
 import secrets
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
@@ -14,7 +15,15 @@ from capabilities import ANNOUNCEMENT_REQUEST_KEY, CAPABILITIES, ReleasedReplies
 from protocol import SecretNonce, aggregate_path, sign_message
 from report import Reason, seal_report
 from reservations import Reservations
-from wire import ChildRecord, Header, ParentRecord, Reader, SignRequest
+from wire import (
+    MAX_LABEL_BYTES,
+    MAX_PAGE_ENTRIES,
+    ChildRecord,
+    Header,
+    ParentRecord,
+    Reader,
+    SignRequest,
+)
 
 # Applies to the pooled nonces of each link and to the reserved nonces of each parent.
 MAX_NONCES = 4096
@@ -43,6 +52,8 @@ class Signer:
         self.epoch = secrets.token_bytes(16)
         self.replica_id = secrets.token_bytes(16)
         self.reserved_by_parent: dict[str, Reservations] = defaultdict(Reservations)
+        # The links that have received a List since their latest Relist.
+        self.listing_links: set[Link] = set()
         self.enrollments: dict[bytes, Enrollment] = {}
         self.parent_keys: set[bytes] = set()
         self.parents_by_tree_key: dict[bytes, set[str]] = defaultdict(set)
@@ -68,18 +79,29 @@ class Link:
         self.queued_replies: deque[Callable[[], bytes]] = deque()
         self.due_count = 0
         self.has_hello = False
+        # Completes when another link has queued a record on this one.
+        self.wakeup: asyncio.Future[None] = asyncio.Future()
 
-    def handle_frame(self, frame: bytes) -> Iterator[bytes]:
-        """Applies `frame`, and returns the link's unsent replies, which are computed on demand."""
+    def close(self) -> None:
+        """Asks the parent's other links to list again, since a Cancel may have been lost."""
+        self.signer.listing_links.discard(self)
+        for link in list(self.signer.listing_links):
+            if link.parent_name == self.parent_name:
+                self.signer.listing_links.remove(link)
+                link.ready_replies.append(ChildRecord.RELIST.encode_fields())
+                wakeup, link.wakeup = link.wakeup, asyncio.Future()
+                wakeup.set_result(None)
+
+    def handle_frame(self, frame: bytes) -> None:
         reader = Reader(frame)
         while reader.remaining:
             self.ready_replies.extend(self.handle_record(reader))
         while self.due_count > 0 and len(self.pooled) < MAX_NONCES:
             self.due_count -= 1
             self.issue_nonce(None, is_reserved=False)
-        return iter(self.pop_reply, None)
 
     def pop_reply(self) -> bytes | None:
+        """Returns the next unsent record, which is computed on demand."""
         if self.ready_replies:
             return self.ready_replies.popleft()
         return self.queued_replies.popleft()() if self.queued_replies else None
@@ -107,6 +129,11 @@ class Link:
                 _is_urgent = reader.read_flag()
             case ParentRecord.COMMIT:
                 self.handle_commit(reader.read_header(), is_reserved=reader.read_flag())
+            case ParentRecord.RESERVE:
+                header, label = reader.read_header(), reader.read_prefixed_bytes(MAX_LABEL_BYTES)
+                self.handle_commit(header, is_reserved=True, label=label)
+            case ParentRecord.LIST:
+                yield self.handle_list(reader)
             case ParentRecord.SIGN:
                 self.handle_sign(reader.read_sign_request())
             case ParentRecord.QUERY:
@@ -121,6 +148,19 @@ class Link:
                 if record := self.replies.find_reply(reader.read_bytes(8)):
                     yield record
 
+    def handle_list(self, reader: Reader) -> bytes:
+        request_id, _timeout_us = reader.read_bytes(8), reader.read_integer(4)
+        first_id, last_id = reader.read_bytes(16), reader.read_bytes(16)
+        _omits_open_links = reader.read_flag()
+        self.signer.listing_links.add(self)
+        entries = self.reserved.list_labels(first_id, last_id)[:MAX_PAGE_ENTRIES]
+        if len(entries) == MAX_PAGE_ENTRIES:
+            last_id = entries[-1][0]
+        fields = (attempt_id + len(label).to_bytes(4) + label for attempt_id, label in entries)
+        return ChildRecord.PAGE.encode_fields(
+            request_id, last_id, len(entries).to_bytes(4), *fields
+        )
+
     def is_live(self, nonce_id: bytes) -> bool:
         """Returns whether `nonce_id` names a reserved nonce, or a request whose reply was sent."""
         if nonce_id.startswith(PROGRESS_QUERY_PREFIX):
@@ -132,7 +172,9 @@ class Link:
         parents = self.signer.parents_by_tree_key.get(tree_key, set())
         return self.signer.enrollments[tree_key] if self.parent_name in parents else None
 
-    def handle_commit(self, header: Header, *, is_reserved: bool) -> None:
+    def handle_commit(
+        self, header: Header, *, is_reserved: bool, label: bytes | None = None
+    ) -> None:
         enrollment = self.find_enrollment(header.tree_key)
         nonce_count = len(self.reserved if is_reserved else self.pooled)
         if enrollment is None or (is_reserved and not enrollment.allow_counterparty):
@@ -142,13 +184,15 @@ class Link:
         elif nonce_count >= MAX_NONCES or len(self.queued_replies) >= MAX_QUEUED_REPLIES:
             self.queue_failure(header, Reason.QUOTA_EXCEEDED, is_temporary=not is_reserved)
         else:
-            self.issue_nonce(header, is_reserved=is_reserved)
+            self.issue_nonce(header, is_reserved=is_reserved, label=label)
 
-    def issue_nonce(self, header: Header | None, *, is_reserved: bool) -> None:
+    def issue_nonce(
+        self, header: Header | None, *, is_reserved: bool, label: bytes | None = None
+    ) -> None:
         """Stores a new nonce for the Commit with `header` or for a Refill, and queues its reply."""
         nonce_id, secret = secrets.token_bytes(16), SecretNonce()
         if header and is_reserved:
-            self.reserved.add_nonce(nonce_id, secret, header.attempt_id)
+            self.reserved.add_nonce(nonce_id, secret, header.attempt_id, label)
         else:
             self.pooled[nonce_id] = secret
         self.queued_replies.append(lambda: self.compute_nonce(header, nonce_id, secret))

@@ -1,4 +1,4 @@
-"""The reserved nonces of one parent. No operation's cost grows with their number."""
+"""The reserved nonces of one parent. Only the cost of listing grows with their number."""
 
 from collections import OrderedDict
 
@@ -22,6 +22,8 @@ class Reservations:
         self._nonces: dict[bytes, tuple[SecretNonce, bytes]] = {}
         # Each value maps a nonce ID to its attempt ID.
         self._families: dict[bytes, dict[bytes, bytes]] = {}
+        # The attempt ID and the label of each nonce ID that has one.
+        self._labels: dict[bytes, tuple[bytes, bytes]] = {}
         self._cancellations: OrderedDict[bytes, None] = OrderedDict()
 
     def __len__(self) -> int:
@@ -30,7 +32,11 @@ class Reservations:
     def __contains__(self, nonce_id: bytes) -> bool:
         return nonce_id in self._nonces
 
-    def add_nonce(self, nonce_id: bytes, secret: SecretNonce, attempt_id: bytes) -> None:
+    def add_nonce(
+        self, nonce_id: bytes, secret: SecretNonce, attempt_id: bytes, label: bytes | None
+    ) -> None:
+        if label is not None:
+            self._labels[nonce_id] = attempt_id, label
         family = get_family(attempt_id)
         self._nonces[nonce_id] = secret, family
         self._families.setdefault(family, {})[nonce_id] = attempt_id
@@ -39,6 +45,7 @@ class Reservations:
         if nonce_id not in self._nonces:
             return None
         secret, family = self._nonces.pop(nonce_id)
+        self._labels.pop(nonce_id, None)
         del self._families[family][nonce_id]
         if not self._families[family]:
             del self._families[family]
@@ -54,6 +61,11 @@ class Reservations:
             self._cancellations[attempt_id] = None
             if len(self._cancellations) > MAX_CANCELLATIONS:
                 self._cancellations.popitem(last=False)
+
+    def list_labels(self, first_id: bytes, last_id: bytes) -> list[tuple[bytes, bytes]]:
+        """Returns each attempt ID from `first_id` to `last_id` in order, with its label."""
+        labels = dict(self._labels.values())
+        return sorted(entry for entry in labels.items() if first_id <= entry[0] <= last_id)
 
     def is_cancelled(self, attempt_id: bytes) -> bool:
         return attempt_id in self._cancellations

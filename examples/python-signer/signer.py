@@ -12,6 +12,7 @@ import json
 import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
+from typing import Any
 
 import grpc
 from coincurve import PrivateKey
@@ -57,21 +58,26 @@ def compute_frame(replies: Iterator[bytes]) -> bytes:
 async def exchange_frames(link: Link, frames: AsyncIterator[Frame]) -> AsyncIterator[Frame]:
     """Reads ahead of the queued replies, so that a heartbeat does not wait for a backlog."""
     next_frame = asyncio.ensure_future(anext(frames, None))
-    replies: Iterator[bytes] = iter(())
     try:
         while True:
-            if records := compute_frame(replies):
+            events: list[asyncio.Future[Any]] = [next_frame, link.wakeup]
+            if records := compute_frame(iter(link.pop_reply, None)):
                 yield Frame(value=records)
-            await asyncio.wait([next_frame], timeout=FRAME_POLL_TIMEOUT_S if records else None)
+            await asyncio.wait(
+                events,
+                timeout=FRAME_POLL_TIMEOUT_S if records else None,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
             deadline = time.monotonic() + TIME_SLICE_S
             while next_frame.done() and time.monotonic() < deadline:
                 if (frame := next_frame.result()) is None:
                     return
-                replies = link.handle_frame(frame.value)
+                link.handle_frame(frame.value)
                 next_frame = asyncio.ensure_future(anext(frames, None))
                 await asyncio.wait([next_frame], timeout=FRAME_POLL_TIMEOUT_S)
     finally:
         next_frame.cancel()
+        link.close()
 
 
 async def serve_link(

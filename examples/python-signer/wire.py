@@ -8,6 +8,8 @@ from protocol import Selector, parse_nonce, parse_point, require_finite
 MAX_MESSAGE_BYTES = 4096
 MAX_POLICY_DATA_BYTES = 4096
 MAX_NONCE_PATH_BYTES = 16_384
+MAX_LABEL_BYTES = 224
+MAX_PAGE_ENTRIES = 512
 
 
 class ParentRecord(enum.IntEnum):
@@ -21,6 +23,8 @@ class ParentRecord(enum.IntEnum):
     RELEASE = 6
     CANCEL = 7
     REPEAT = 8
+    RESERVE = 16
+    LIST = 17
 
 
 class ChildRecord(enum.IntEnum):
@@ -32,6 +36,8 @@ class ChildRecord(enum.IntEnum):
     NONCE_STATE = 4
     FAILURE = 5
     ANNOUNCEMENT = 7
+    PAGE = 11
+    RELIST = 12
 
     def encode_fields(self, *fields: bytes) -> bytes:
         return bytes([self]) + b"".join(fields)

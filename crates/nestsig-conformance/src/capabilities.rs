@@ -11,6 +11,7 @@ use nestsig_wire::reservation_id::has_replica_tag;
 use nestsig_wire::{Capabilities, ChildRecord, NonceState, ParentRecord, SignRequest};
 
 use crate::checks::{TREE_KEY, add_counterparty, list_checks, prepare_with_new_nonce};
+use crate::listing::{check_pages, check_relist};
 use crate::{Check, ChildLink, Device};
 
 /// The checks for a signer whose announcement contains the given capabilities.
@@ -55,6 +56,13 @@ pub const COUNTERPARTY_CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         Capabilities::REPLICA_TAGS,
         list_checks! {
             "ends a reserved nonce's ID with its replica tag" => check_replica_tags,
+        },
+    ),
+    (
+        Capabilities::LISTS,
+        list_checks! {
+            "lists the reservations of a range in pages" => check_pages,
+            "asks for a new List when a link closes, and lists that link's reservations" => check_relist,
         },
     ),
     (

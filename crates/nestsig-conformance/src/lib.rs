@@ -6,6 +6,7 @@ mod checks;
 mod infinity;
 mod link;
 mod link_rules;
+mod listing;
 
 use anyhow::Result;
 use nestsig_musig::{MAX_DEPTH, PublicKey};

@@ -59,6 +59,8 @@ fn describe_record(record: &ChildRecord) -> (&'static str, Option<u64>) {
         ChildRecord::Hello { .. } => ("a hello", None),
         ChildRecord::Announcement(_) => ("an announcement", None),
         ChildRecord::Ignored => ("a record of type 8", None),
+        ChildRecord::Relist => ("a request to list again", None),
+        ChildRecord::Page { request_id, .. } => ("a page", Some(request_id)),
         ChildRecord::Notice { .. } => ("a notice", None),
         ChildRecord::Nonce { request_id, .. } => ("a nonce", Some(request_id)),
         ChildRecord::PartialSignature { request_id, .. } => {

@@ -11,7 +11,7 @@ mod connectivity;
 mod durability;
 mod peers;
 mod phase_times;
-pub mod reservation;
+mod reservation;
 mod scheduler;
 mod session;
 mod task;
@@ -31,7 +31,7 @@ use nestsig_node::control::batching::Batching;
 pub use nestsig_node::control::batching::DEFAULT_MAX_BATCH_DELAY;
 pub use nestsig_node::control::hedging::HedgingPolicy;
 use nestsig_node::control::margins::compute_tree_timeout;
-use nestsig_node::fanout::Signed;
+use nestsig_node::fanout::{ListQuery, Signed};
 use nestsig_records::call::{
     Answer, Call, CallError, ErrorCode, Origin, Request, ResultLogger, TaskId, TreeStatus,
 };
@@ -44,7 +44,7 @@ use self::blame::Inquiry;
 pub use self::config::{CoordinatorConfig, TreeConfig};
 use self::connectivity::Connectivity;
 use self::durability::RollbackDetector;
-pub use self::durability::expiry::{has_nonce_id_ended, select_expired_keys};
+pub use self::durability::expiry::select_expired_keys;
 use self::durability::store_queue::{Requesters, StoreQueue};
 pub use self::durability::{
     EXPIRED_VALUE, FirstStart, RecoveryOptions, StoreEffect, StoreOperation, StoreResult,
@@ -53,9 +53,11 @@ pub use self::durability::{
 pub use self::peers::PEER_STATUS_INTERVAL;
 use self::peers::PeerStatuses;
 use self::reservation::Reserving;
-use self::reservation::cancellation_log::{Cancellation, LogWriter};
 use self::reservation::commitment::aggregate_commitments;
-use self::reservation::reservation_state::{Intent, ReservationCall, list_cancel_commands};
+use self::reservation::labels::LabelKey;
+pub use self::reservation::reconciliation::RECONCILIATION_INTERVAL;
+use self::reservation::reconciliation::{PAGE_TIMEOUT, Reconciler, ReconcilerCommand};
+use self::reservation::reservation_state::{Intent, ReservationCall};
 use self::scheduler::dispatcher::Dispatcher;
 use self::scheduler::rounds::Rounds;
 use self::session::Session;
@@ -76,6 +78,7 @@ const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// Who receives the result of a store operation.
 enum StoreCaller {
     Tasks { requesters: Requesters, write_count: usize, started_at: Instant },
+    Reconciler,
     Driver(Box<dyn FnOnce(StoreResult) + Send>),
 }
 
@@ -104,6 +107,9 @@ pub struct Coordinator {
     timers: TimerBatches,
     commands: Commands,
     detector: RollbackDetector<StoreCaller>,
+    reconciler: Reconciler,
+    /// The latest reading of the wall clock.
+    unix_time: Duration,
     peers: PeerStatuses,
     connectivity: Connectivity,
     /// The times of the first and the latest `advance`.
@@ -118,17 +124,17 @@ pub struct Coordinator {
 impl Coordinator {
     /// Creates a coordinator. `seed` must be fresh.
     pub fn new(config: CoordinatorConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
-        let run_hash = hash_parts("nestsig/cancellation-log-run", &[&seed]);
-        let run_id = u64::from_be_bytes(std::array::from_fn(|index| run_hash[index]));
         let mut coordinator = Self {
             tasks: TaskTable::default(),
             batching: Batching::new(config.max_batch_delay),
             dispatcher: Dispatcher::new(&config.audit_key, seed),
-            store: StoreQueue::new(LogWriter::new(run_id)),
+            store: StoreQueue::default(),
             jobs: JobQueue::default(),
             timers: TimerBatches::default(),
             commands: Commands::new(),
             detector: RollbackDetector::new(hash_parts("nestsig/rollback-detector", &[&seed])),
+            reconciler: Reconciler::default(),
+            unix_time: Duration::ZERO,
             peers: PeerStatuses::default(),
             connectivity: Connectivity::default(),
             uptime: None,
@@ -189,32 +195,11 @@ impl Coordinator {
         self.batching.peer_rate = self.peers.set_statuses(now, statuses);
     }
 
-    /// Tells the time since the Unix epoch, by which coordinators align their batches and logs expire.
+    /// Tells the time since the Unix epoch, by which coordinators align their batches and date their records.
     pub fn set_wall_clock(&mut self, now: Instant, unix_time: Duration) {
         self.batching.set_wall_clock(now, unix_time);
-        self.store.log.unix_time = unix_time;
+        self.unix_time = unix_time;
         self.detector.set_unix_time(unix_time);
-    }
-
-    /// Repeats logged `cancellations`, for each of which [`has_nonce_id_ended`] must hold. Returns their index.
-    pub fn repeat_cancellations(&mut self, now: Instant, cancellations: Vec<Cancellation>) -> u64 {
-        for cancellation in cancellations {
-            let tree = self.dispatcher.trees.get_tree_by_key(&cancellation.tree_key);
-            for command in list_cancel_commands(tree, cancellation) {
-                self.dispatcher.execute_command(now, TaskId::default(), command);
-            }
-        }
-        self.dispatcher.rounds.fanout.get_cancellation_index()
-    }
-
-    /// Returns whether this coordinator has every replica that its peers have. If not, its cancellations can miss a holder.
-    pub fn has_replicas_of_peers(&self) -> bool {
-        self.dispatcher.rounds.fanout.replicas().has_replicas_of_peers()
-    }
-
-    /// Returns whether the cancellations up to `index` have reached every signer.
-    pub fn are_cancellations_confirmed(&self, index: u64) -> bool {
-        self.dispatcher.rounds.fanout.are_cancellations_confirmed(index)
     }
 
     /// Sets whether the store expects operations to succeed. While it does not, calls are rejected
@@ -285,7 +270,7 @@ impl Coordinator {
         let is_nonce_query = matches!(call, Call::GetNonce { .. });
         let (client, deadline) = (caller.name.clone(), received_at + timeout);
         let round_deadline = received_at + compute_tree_timeout(timeout);
-        let unix_time = self.store.log.unix_time;
+        let unix_time = self.unix_time;
         let origin = Origin { caller, opened_at: received_at, unix_time, round_deadline };
         if session_hash.is_some() {
             self.dispatcher.stall_traces.record_session(&origin);
@@ -512,6 +497,37 @@ impl Coordinator {
             || self.dispatcher.rounds.fanout.has_finished_round()
     }
 
+    fn advance_reconciler(&mut self, now: Instant) {
+        let (reconciler, dispatcher) = (&mut self.reconciler, &mut self.dispatcher);
+        if dispatcher.rounds.fanout.take_relist_request() {
+            reconciler.request_pass(now);
+        }
+        loop {
+            if let Some(page) = dispatcher.rounds.fanout.pop_merged_page() {
+                let label_key = dispatcher.label_key.as_ref();
+                reconciler.handle_page(now, page, |entry| label_key?.open_label(entry));
+            }
+            match reconciler.pop_command(now) {
+                None => return,
+                Some(ReconcilerCommand::List { range, ref excluded_peers }) => {
+                    let deadline = now + PAGE_TIMEOUT;
+                    let query =
+                        ListQuery { deadline, range, omits_open_links: false, excluded_peers };
+                    dispatcher.rounds.fanout.start_listing(now, query);
+                }
+                Some(ReconcilerCommand::Store(operation)) => {
+                    self.detector.submit_operation(StoreCaller::Reconciler, operation, None)
+                }
+                Some(ReconcilerCommand::Cancel { tree_key, attempt_id }) => {
+                    let tree =
+                        tree_key.and_then(|key| dispatcher.trees.get_tree_by_key(&key)).cloned();
+                    let command = TreeCommand::Cancel(tree, attempt_id);
+                    dispatcher.execute_command(now, TaskId::default(), command);
+                }
+            }
+        }
+    }
+
     fn submit_store_operations(&mut self, now: Instant) {
         while let Some((operation, requesters)) =
             self.store.pop_operation(self.tasks.count_calls() == 0)
@@ -529,10 +545,21 @@ impl Coordinator {
 
     fn deliver_store_results(&mut self, now: Instant) {
         self.detector.update_results(now);
+        if let Some(settings) = self.detector.get_settings()
+            && !self.dispatcher.label_key.as_ref().is_some_and(|key| key.is_for_branch(settings))
+        {
+            self.dispatcher.label_key = Some(LabelKey::new(&self.dispatcher.audit_key, settings));
+            // An accepted loss ends reservations, and an earlier pass could open no label.
+            self.reconciler.request_pass(now);
+        }
         while let Some((caller, result)) = self.detector.pop_result() {
             let (requesters, write_count, started_at) = match caller {
                 StoreCaller::Tasks { requesters, write_count, started_at } => {
                     (requesters, write_count, started_at)
+                }
+                StoreCaller::Reconciler => {
+                    self.reconciler.handle_store_result(now, result);
+                    continue;
                 }
                 StoreCaller::Driver(respond) => {
                     respond(result);
@@ -671,6 +698,7 @@ impl StateMachine for Coordinator {
             |request, leader| self.dispatcher.find_repeat_culprit(now, request, leader),
         );
         self.timers.drop_unneeded(|id| self.tasks.contains_task(id));
+        self.advance_reconciler(now);
 
         let fanout = &mut self.dispatcher.rounds.fanout;
         let has_missed_tick = fanout.run_heartbeats(now, self.peers.has_missing_replica(now));
@@ -702,6 +730,7 @@ impl StateMachine for Coordinator {
             self.batching.get_next_timeout(),
             self.timers.get_next_timeout(),
             self.detector.get_next_timeout(),
+            self.reconciler.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -741,6 +770,7 @@ impl StateMachine for Coordinator {
         }
         self.tasks.collect_metrics(metrics);
         self.detector.collect_metrics(metrics);
+        self.reconciler.collect_metrics(metrics);
         if let Some((_, now)) = self.uptime {
             self.dispatcher.collect_metrics(now, metrics);
         }

@@ -130,20 +130,3 @@ fn compute_tag(child_name: &str, replica_index: usize) -> [u8; 4] {
     );
     std::array::from_fn(|index| digest[index])
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn coordinator_lacks_only_the_replicas_that_a_status_lists() {
-        let mut fanout = Fanout::<()>::default();
-        let own_status = create_status(0.0, &fanout);
-        let longer_status = Bytes::from([&own_status[..], &[1, 2, 3, 4, 0, 0]].concat());
-        for (status, expected) in [(own_status, true), (longer_status, false)] {
-            let lists = collect_replica_tags(Instant::now(), &[(Duration::ZERO, status)]);
-            fanout.set_tags_of_peers(Instant::now(), lists, false);
-            assert_eq!(fanout.replicas().has_replicas_of_peers(), expected);
-        }
-    }
-}

@@ -13,6 +13,7 @@ use nestsig_node::witness::{
 };
 use nestsig_records::call::{Culprit, Reservation};
 use nestsig_records::records::*;
+use nestsig_wire::listing::{ListRequest, Page, PageEntry};
 use nestsig_wire::*;
 
 /// The uncompressed generator.
@@ -65,6 +66,16 @@ fn assert_stored_record<R: StoredRecord + Debug + PartialEq>(record: R, key: &st
 }
 
 #[test]
+fn pages_match_their_snapshots() {
+    let entries = vec![PageEntry { attempt_id: [0xaa; 16], label: [0xdd; 3].into() }];
+    assert_link_record(
+        ChildRecord::Page { request_id: 0x0102, page: Page { last_id: [0xbb; 16], entries } },
+        "0b 0000000000000102 bb*16 00000001 aa*16 00000003 dd*3",
+    );
+    assert_link_record(ChildRecord::Relist, "0c");
+}
+
+#[test]
 fn parent_records_match_their_snapshots() {
     use ParentRecord::*;
 
@@ -84,6 +95,19 @@ fn parent_records_match_their_snapshots() {
     );
     assert_link_record(Release { nonce_id }, "06 bb*16");
     assert_link_record(Cancel { attempt_id }, "07 aa*16");
+    assert_link_record(
+        Reserve { header, label: [0xdd; 3].into() },
+        &format!("10 {header_hex} 00000003 dd*3"),
+    );
+    assert_link_record(
+        List(ListRequest {
+            request_id,
+            timeout,
+            range: attempt_id..=[0xbb; 16],
+            omits_open_links: true,
+        }),
+        "11 0000000000000102 001e8480 aa*16 bb*16 01",
+    );
     assert_link_record(Repeat { request_id }, "08 0000000000000102");
 
     let counterparty = Counterparty {

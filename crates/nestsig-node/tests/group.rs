@@ -10,6 +10,7 @@ use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::group::{Group, GroupConfig};
 use nestsig_node::parents::{MAX_LOSS_REPORT_RATE, ParentLimits};
 use nestsig_node::synthetic_tree::{SessionParameters, SyntheticTree};
+use nestsig_wire::listing::{FULL_RANGE, Label, ListRequest, Page, PageEntry};
 use nestsig_wire::machine::{Action, Event, LinkId, PeerId, StateMachine};
 use nestsig_wire::outbox::MAX_DEFERRAL;
 use nestsig_wire::report::{
@@ -21,6 +22,7 @@ use nestsig_wire::{
 };
 
 const LINK: LinkId = LinkId(1);
+const LIST_TIMEOUT: Duration = Duration::from_millis(50);
 const PEERS: [PeerId; 2] = [PeerId(0), PeerId(1)];
 
 struct Fixture {
@@ -114,6 +116,21 @@ impl Fixture {
         }
     }
 
+    /// Sends a `List` of everything on `link`, and returns the latest request ID that the group has forwarded.
+    fn start_listing(&mut self, link: LinkId) -> u64 {
+        let (timeout, range) = (LIST_TIMEOUT, FULL_RANGE);
+        let request = ListRequest { request_id: 7, timeout, range, omits_open_links: false };
+        self.deliver_event(Event::InboundFrame {
+            link,
+            frame: encode_frame([ParentRecord::List(request)]),
+        });
+        let forwarded = self.sent_to_first_child.iter().rev().find_map(|record| match record {
+            ParentRecord::List(request) => Some(request.request_id),
+            _ => None,
+        });
+        forwarded.unwrap()
+    }
+
     fn send_parent_records(&mut self, records: Vec<ParentRecord>) {
         self.deliver_event(Event::InboundFrame { link: LINK, frame: encode_frame(records) });
     }
@@ -178,12 +195,11 @@ fn cancel_does_not_overtake_a_signing_request() {
         ParentRecord::Sign(SignRequest { header: sign_header, nonce_id, context }),
         ParentRecord::Cancel { attempt_id: header.attempt_id },
     ]);
+    fixture.now += MAX_DEFERRAL;
+    fixture.send_parent_records(Vec::new());
     let records = fixture.sent_to_first_child;
     assert!(
-        matches!(
-            records[..],
-            [.., ParentRecord::Sign(_), ParentRecord::Cancel { .. }, ParentRecord::Query { .. }]
-        ),
+        matches!(records[..], [.., ParentRecord::Sign(_), ParentRecord::Cancel { .. }]),
         "{records:?}"
     );
 }
@@ -452,4 +468,69 @@ fn check_without_a_request_gets_no_failure() {
     let expected =
         ChildRecord::NonceState { request_id: header.request_id, state: NonceState::Unknown };
     assert_eq!(fixture.sent_to_parent.pop(), Some(expected));
+}
+
+fn create_page(request_id: u64, label: Option<&Label>) -> ChildRecord {
+    let entry = label.map(|label| PageEntry { attempt_id: [1; 16], label: label.clone() });
+    let page = Page { last_id: *FULL_RANGE.end(), entries: Vec::from_iter(entry) };
+    ChildRecord::Page { request_id, page }
+}
+
+#[test]
+fn restarted_group_lists_the_reservation_of_a_child_only_to_its_parent() {
+    let (mut fixture, label) =
+        (Fixture::start_at_depth(1, [Capabilities::LISTS; 2]), Label::from([5; 64]));
+    let (timeout, tree_key) = (Duration::from_secs(2), fixture.tree.tree_key());
+    let header = RequestHeader { request_id: 1, timeout, attempt_id: [1; 16], tree_key };
+    fixture.send_parent_records(vec![ParentRecord::Reserve { header, label: label.clone() }]);
+    let Some(ParentRecord::Reserve { label: child_label, .. }) = fixture.sent_to_first_child.pop()
+    else {
+        panic!("expected a reservation request")
+    };
+
+    let (mut fixture, other_link) =
+        (Fixture::start_at_depth(1, [Capabilities::LISTS; 2]), LinkId(2));
+    fixture.deliver_event(Event::InboundOpened { link: other_link, peer_name: "other".into() });
+    let hello = ParentRecord::Hello { parent_keys: vec![fixture.tree.parent_key()] };
+    fixture.deliver_event(Event::InboundFrame { link: other_link, frame: encode_frame([hello]) });
+    for (link, expected_label) in [(LINK, Some(&label)), (other_link, None)] {
+        let request_id = fixture.start_listing(link);
+        for peer in PEERS {
+            fixture.send_child_record(peer, create_page(request_id, Some(&child_label)));
+        }
+        assert_eq!(fixture.sent_to_parent.pop(), Some(create_page(7, expected_label)));
+    }
+}
+
+#[test]
+fn silent_child_delays_one_page_and_causes_a_relist_when_it_answers() {
+    let mut fixture = Fixture::start_at_depth(1, [Capabilities::LISTS; 2]);
+    fixture.sent_to_parent.clear();
+    let late_request_id = fixture.start_listing(LINK);
+    fixture.send_child_record(PEERS[0], create_page(late_request_id, None));
+    assert_eq!(fixture.sent_to_parent, []);
+    fixture.now += LIST_TIMEOUT;
+    fixture.send_parent_records(Vec::new());
+    fixture.start_listing(LINK);
+    fixture.send_child_record(PEERS[1], create_page(late_request_id, None));
+    let expected = [create_page(7, None), create_page(7, None), ChildRecord::Relist];
+    assert_eq!(fixture.sent_to_parent, expected);
+}
+
+#[test]
+fn child_with_nothing_to_list_is_asked_again_only_after_its_relist() {
+    for is_relist_early in [false, true] {
+        let mut fixture = Fixture::start_at_depth(1, [Capabilities::LISTS; 2]);
+        let request_id = fixture.start_listing(LINK);
+        if is_relist_early {
+            fixture.send_child_record(PEERS[0], ChildRecord::Relist);
+        }
+        fixture.send_child_record(PEERS[0], create_page(request_id, None));
+        if !is_relist_early {
+            assert_eq!(fixture.start_listing(LINK), request_id);
+            fixture.send_child_record(PEERS[0], ChildRecord::Relist);
+        }
+        assert_eq!(fixture.sent_to_parent.last(), Some(&ChildRecord::Relist));
+        assert!(fixture.start_listing(LINK) > request_id);
+    }
 }

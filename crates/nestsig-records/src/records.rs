@@ -22,6 +22,9 @@ pub const DECISION_KEY_PREFIX: u8 = b'd';
 const MAX_TEXT_BYTES: usize = 255;
 const MAX_SEALED_REPORT_BYTES: usize = size_of::<AttemptId>() + REPORT_BYTES;
 
+/// The first byte of the keys of the cancellation log that 21bc6881 has stored. Nothing reads those records.
+pub const CANCELLATION_LOG_KEY_PREFIX: u8 = b'u';
+
 /// A record type with its own key space.
 pub trait StoredRecord: Record + Send + 'static {
     /// The first byte of its keys.
@@ -174,7 +177,7 @@ pub struct ReservationRecord {
 
 impl ReservationRecord {
     /// Returns the record of an ID that `owner` has released without a reservation. It has no tree, so it
-    /// matches no later call.
+    /// matches no later call. The `owner` of an abandoned ID is empty.
     pub fn create_unreserved(owner: Arc<str>) -> Self {
         Self {
             tree: "".into(),

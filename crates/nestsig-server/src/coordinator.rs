@@ -28,7 +28,6 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::call_log::CallLog;
-use crate::cancellation_replay::CancellationReplay;
 use crate::checked_store::CheckedStore;
 use crate::earlier_bookmarks::guard_first_start;
 use crate::record_store::StoreAdapter;
@@ -107,8 +106,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
         std::future::pending().await
     });
     let checked_store = CheckedStore::new(store.clone(), handle.clone());
-    store_tasks.spawn(checked_store.clone().maintain_records(initial.store.get_retention_period()));
-    store_tasks.spawn(CancellationReplay::new(checked_store, handle.clone()).run_passes());
+    store_tasks.spawn(checked_store.maintain_records(initial.store.get_retention_period()));
     tokio::spawn(forward_isolation(handle.clone(), api.clone()));
     let stop_servers = start_servers(
         &api,

@@ -2,7 +2,6 @@
 
 mod audit_spool;
 mod call_log;
-mod cancellation_replay;
 mod checked_store;
 mod coordinator;
 pub mod earlier_bookmarks;

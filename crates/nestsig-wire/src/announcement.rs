@@ -43,6 +43,8 @@ impl Capabilities {
     /// A signing request binds a reserved nonce instead of consuming it, and may be repeated. This includes the
     /// records of [`Self::CHECKS`], with which a parent of 21bc6881 would also send record type 13.
     pub const BINDING: Self = Self(1 << 37);
+    /// [`ParentRecord::Reserve`](crate::ParentRecord::Reserve) and `List`.
+    pub const LISTS: Self = Self(1 << 39);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
@@ -53,6 +55,7 @@ impl Capabilities {
             | Self::SIGN_DELTAS.0
             | Self::ROOT_POINTS.0
             | Self::REPLICA_TAGS.0
+            | Self::LISTS.0
             | Self::BINDING.0,
     );
 

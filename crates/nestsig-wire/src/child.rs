@@ -1,7 +1,9 @@
-//! Records that a child sends to its parent. Each type has one size, for a signer and a group.
+//! Records that a child sends to its parent. Each type has one size, for a signer and a group, except
+//! for a page, which repeats what the parent has sent.
 
 use bytes::{BufMut, BytesMut};
 
+use crate::listing::Page;
 use crate::{Announcement, DecodeError, Epoch, KeyBytes, NonceId, Reader, Record, Report};
 
 /// A record from a child. Points and scalars stay encoded, so that the parent can blame the child
@@ -21,6 +23,10 @@ pub enum ChildRecord {
     Failure { request_id: u64, failure: Failure },
     /// Answers a check of a nonce that can never sign. `report` names the node that lacks its part.
     Loss { request_id: u64, report: Report },
+    /// Answers a `List`.
+    Page { request_id: u64, page: Page },
+    /// Asks a parent that has sent a `List` to list everything again, since a cancellation may have been lost.
+    Relist,
     /// Pooled nonces sent before this record are to be released. Unserved refills stay due.
     Notice { epoch: Epoch, kind: NoticeKind },
     /// The first record, if the parent's hello asks for it. It recurs when the capabilities change.
@@ -70,6 +76,8 @@ const NOTICE: u8 = 6;
 const ANNOUNCEMENT: u8 = 7;
 const IGNORED: u8 = 8;
 const LOSS: u8 = 9;
+const PAGE: u8 = 11;
+const RELIST: u8 = 12;
 
 const IGNORED_BYTES: usize = 112;
 
@@ -109,6 +117,12 @@ impl Record for ChildRecord {
                 buffer.put_u64(*request_id);
                 buffer.put_slice(report.as_slice());
             }
+            Self::Page { request_id, page } => {
+                buffer.put_u8(PAGE);
+                buffer.put_u64(*request_id);
+                page.encode(buffer);
+            }
+            Self::Relist => buffer.put_u8(RELIST),
             Self::Notice { epoch, kind } => {
                 buffer.put_u8(NOTICE);
                 buffer.put_slice(epoch);
@@ -158,6 +172,8 @@ impl Record for ChildRecord {
                 request_id: reader.read_u64()?,
                 report: Box::new(reader.read_array()?),
             },
+            PAGE => Self::Page { request_id: reader.read_u64()?, page: Record::decode(reader)? },
+            RELIST => Self::Relist,
             NOTICE => Self::Notice {
                 epoch: reader.read_array()?,
                 kind: match reader.read_u8()? {

@@ -6,6 +6,7 @@
 mod announcement;
 mod child;
 mod codec;
+pub mod listing;
 pub mod machine;
 pub mod metrics;
 pub mod outbox;

@@ -6,6 +6,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use nestsig_musig::{Counterparty, KeySelector, PublicKey, PublicNonce, Taproot};
 use nestsig_signer_core::hash::hash_parts;
 
+use crate::listing::{Label, ListRequest, read_label};
 use crate::sign_delta::decode_sign_delta;
 use crate::{
     AttemptId, DecodeError, DeltaBase, KeyBytes, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceId,
@@ -29,6 +30,10 @@ pub enum ParentRecord {
     /// Asks for one nonce or a failure by a deadline. A reserved nonce is for a counterparty: it
     /// outlives the link, and any replica of the parent can use it.
     Commit { header: RequestHeader, is_reserved: bool },
+    /// A `Commit` of a reserved nonce, which the child then lists with `label`.
+    Reserve { header: RequestHeader, label: Label },
+    /// Asks for a page of the reservations at and below the child.
+    List(ListRequest),
     /// Asks for a partial signature or a failure. It consumes a pooled nonce, and binds a reserved one.
     Sign(SignRequest),
     /// Asks whether a reserved nonce can still sign.
@@ -114,6 +119,8 @@ const SIGN_WITH_HINT: u8 = 10;
 const SIGN_WITH_ROOT_POINT: u8 = 11;
 const CHECK: u8 = 12;
 const TRACE: u8 = 14;
+const RESERVE: u8 = 16;
+const LIST: u8 = 17;
 const SIGN_DELTA: u8 = 20;
 
 impl SignRequest {
@@ -158,6 +165,15 @@ impl Record for ParentRecord {
                 buffer.put_u8(COMMIT);
                 header.encode(buffer);
                 buffer.put_u8(u8::from(*is_reserved));
+            }
+            Self::Reserve { header, label } => {
+                buffer.put_u8(RESERVE);
+                header.encode(buffer);
+                put_bytes(buffer, label);
+            }
+            Self::List(request) => {
+                buffer.put_u8(LIST);
+                request.encode(buffer);
             }
             Self::Sign(request) => {
                 request.encode_head(buffer);
@@ -223,6 +239,10 @@ impl Record for ParentRecord {
                 header: Record::decode(reader)?,
                 is_reserved: reader.read_bool("is_reserved")?,
             },
+            RESERVE => {
+                Self::Reserve { header: Record::decode(reader)?, label: read_label(reader)? }
+            }
+            LIST => Self::List(Record::decode(reader)?),
             record_type @ (SIGN | SIGN_WITH_HINT | SIGN_WITH_ROOT_POINT) => {
                 let mut read_point =
                     |is_present: bool| is_present.then(|| reader.read_array()).transpose();

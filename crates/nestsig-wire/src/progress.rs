@@ -3,8 +3,6 @@
 //! `Live` means that it has. A child that does not know this convention holds no such nonce, and so
 //! never answers `Live`.
 
-use std::time::Duration;
-
 use crate::{AttemptId, NonceId};
 
 /// The start of an attempt ID, by which a `Trace` names its attempt. The record of a claim keeps no more.
@@ -27,10 +25,3 @@ pub fn encode_progress_query(request_id: u64) -> NonceId {
 pub fn decode_progress_query(nonce_id: NonceId) -> Option<u64> {
     u64::try_from(u128::from_be_bytes(nonce_id)).ok().filter(|request_id| *request_id != 0)
 }
-
-/// Makes a `Query` a *cancellation query*. `Lost` means that the earlier cancellations on its link have
-/// reached every node that could hold their nonces, and `Unknown` that the child has only received them.
-/// No request has the ID that it seems to ask about, so a signer answers correctly without knowing it.
-pub const CANCELLATION_QUERY_ID: NonceId = (u64::MAX as u128).to_be_bytes();
-/// The time within which a child answers a cancellation query.
-pub const CANCELLATION_QUERY_TIMEOUT: Duration = Duration::from_secs(2);

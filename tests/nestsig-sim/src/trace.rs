@@ -95,7 +95,8 @@ fn format_parent_record(record: &ParentRecord) -> String {
         )
     };
     match record {
-        ParentRecord::Commit { header, is_reserved: true } => {
+        ParentRecord::Commit { header, is_reserved: true }
+        | ParentRecord::Reserve { header, .. } => {
             format!("Reserve {}", format_header(header))
         }
         ParentRecord::Commit { header, .. } => format!("Commit {}", format_header(header)),
@@ -119,6 +120,8 @@ fn format_child_record(record: &ChildRecord) -> String {
         }
         ChildRecord::Notice { kind, .. } => format!("Notice {kind:?}"),
         ChildRecord::Announcement(_) => "Announcement".into(),
+        ChildRecord::Page { page, .. } => format!("Page of {}", page.entries.len()),
+        ChildRecord::Relist => "Relist".into(),
         ChildRecord::Ignored => "Ignored".into(),
         ChildRecord::NonceState { .. } => format!("{record:?}"),
         ChildRecord::Hello { .. } | ChildRecord::Loss { .. } => format_variant(record),

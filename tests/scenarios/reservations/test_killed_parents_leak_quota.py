@@ -2,7 +2,7 @@
 
 The link to `outer/inner/d` is down while 20 reservations are released on the first coordinator. Its
 ancestors are killed at once. The groups restart, and then the link returns. A killed coordinator
-stays down, so a peer must deliver its cancellations. In the last case, retention deletes the
+stays down, so a peer must cancel the nonces. In the last case, retention deletes the
 reservations first. With `--control`, nothing is killed.
 """
 

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from support.api import create_uuid7, describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import create_two_signer_cluster
 from support.concurrency import start_thread, wait_until
@@ -18,7 +18,7 @@ from support.link_proxy import LinkProxy
 from support.processes import get_process, read_metric, restart_and_wait
 
 
-@pytest.mark.parametrize("ending", ["expired", pytest.param("signed", marks=known_issue)])
+@pytest.mark.parametrize("ending", ["expired", "signed"])
 def test_unrecorded_nonce_keeps_quota(ending: str) -> None:
     options = ("--retention-s", 3) if ending == "expired" else ()
     with create_two_signer_cluster(

@@ -262,6 +262,10 @@ impl<Caller> RollbackDetector<Caller> {
         self.state == StoreState::Trusted && !self.is_stalled
     }
 
+    pub(crate) fn get_settings(&self) -> Option<&Settings> {
+        self.history.get_settings().map(|settings| &**settings)
+    }
+
     pub(crate) fn get_closure(&self) -> Option<&Closure> {
         self.history.get_settings()?.closure.as_ref()
     }

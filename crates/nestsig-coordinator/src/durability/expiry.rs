@@ -5,12 +5,12 @@
 
 use bytes::Bytes;
 use nestsig_records::records::{
-    CompletionRecord, Consumption, ConsumptionRecord, DECISION_KEY_PREFIX, ReservationRecord,
-    SessionOutcome, SessionRecord, StoredRecord, decode_record, encode_key,
+    CANCELLATION_LOG_KEY_PREFIX, CompletionRecord, Consumption, ConsumptionRecord,
+    DECISION_KEY_PREFIX, ReservationRecord, SessionOutcome, SessionRecord, StoredRecord,
+    decode_record, encode_key,
 };
 
 use super::EXPIRED_VALUE;
-use crate::reservation::cancellation_log::LogRecord;
 
 /// Returns a key's value, or `None` if that has yet to be read.
 type GetValue<'a> = dyn FnMut(&Bytes) -> Option<Option<Bytes>> + 'a;
@@ -36,14 +36,13 @@ pub fn select_expired_keys(
 
 /// Returns whether the nonces of `nonce_id` can never sign again, or `None` if `get_value` has returned `None`.
 /// That must return [`EXPIRED_VALUE`] for a key that can no longer be inserted.
-pub fn has_nonce_id_ended(nonce_id: &str, get_value: &mut GetValue) -> Option<bool> {
-    match get_value(&encode_key::<ReservationRecord>(nonce_id))? {
-        None => Some(false),
-        Some(value) if value == EXPIRED_VALUE => Some(true),
-        Some(_) => match has_reservation_ended(nonce_id, get_value) {
-            Err(Undecided::ValueUnread) => None,
-            result => Some(result.unwrap_or(false)),
-        },
+pub(crate) fn has_nonce_id_ended(nonce_id: &str, get_value: &mut GetValue) -> Option<bool> {
+    if get_value(&encode_key::<ReservationRecord>(nonce_id))?.is_none() {
+        return Some(false);
+    }
+    match has_reservation_ended(nonce_id, get_value) {
+        Err(Undecided::ValueUnread) => None,
+        result => Some(result.unwrap_or(false)),
     }
 }
 
@@ -79,22 +78,25 @@ fn select_keys(
                 read_record::<ReservationRecord>(ConsumptionRecord::parse_nonce_id(id), get_value)?
                     .is_none()
             }
-            DECISION_KEY_PREFIX => true,
-            LogRecord::KEY_PREFIX => match read_record(id, get_value)? {
-                Some(LogRecord::Checkpoint(entry_ids)) => {
-                    keys.extend(entry_ids.iter().map(|id| encode_key::<LogRecord>(id)));
-                    true
-                }
-                _ => false,
-            },
+            DECISION_KEY_PREFIX | CANCELLATION_LOG_KEY_PREFIX => true,
             _ => false,
         };
     Ok(if is_expired { keys } else { Vec::new() })
 }
 
 fn has_reservation_ended(nonce_id: &str, get_value: &mut GetValue) -> Result<bool, Undecided> {
-    Ok(is_reservation_finished(nonce_id, get_value)?
-        || find_last_consumption(nonce_id, get_value)?.1)
+    if is_reservation_finished(nonce_id, get_value)? {
+        return Ok(true);
+    }
+    Ok(match find_last_consumption(nonce_id, get_value)? {
+        // No claim can follow one whose session has expired.
+        (Some(ConsumptionRecord { consumption: Consumption::Session(id), .. }), false) => {
+            let value =
+                get_value(&encode_key::<SessionRecord>(&id)).ok_or(Undecided::ValueUnread)?;
+            value.is_some_and(|value| value == EXPIRED_VALUE)
+        }
+        (_, is_settled) => is_settled,
+    })
 }
 
 fn is_reservation_finished(nonce_id: &str, get_value: &mut GetValue) -> Result<bool, Undecided> {
@@ -129,6 +131,7 @@ fn read_record<R: StoredRecord>(
     get_value: &mut GetValue,
 ) -> Result<Option<R>, Undecided> {
     let value = get_value(&encode_key::<R>(id)).ok_or(Undecided::ValueUnread)?;
+    let value = value.filter(|value| value != EXPIRED_VALUE);
     value.map(decode_record).transpose().map_err(|_| Undecided::RecordUnreadable)
 }
 
@@ -137,7 +140,9 @@ mod tests {
     use std::collections::BTreeMap;
     use std::time::Duration;
 
-    use nestsig_records::records::encode_record;
+    use nestsig_musig::{Contribution, PublicNonce, SecretKey};
+    use nestsig_records::records::{ReservedPart, encode_record};
+    use nestsig_store::{Horizon, UNREADABLE_VALUE};
 
     use super::*;
 
@@ -167,6 +172,57 @@ mod tests {
             let untimed = ConsumptionRecord { attempt_id: [1; _], unix_time_ms: None, ..record };
             assert_eq!(select_keys(&untimed, 1).unwrap(), keys);
         }
+    }
+
+    #[test]
+    fn only_an_id_that_can_never_sign_has_ended() {
+        let finished = ReservationRecord::create_unreserved("client".into());
+        let point = SecretKey::from_bytes(&[1; 32]).unwrap().public_key().to_uncompressed();
+        let nonce = PublicNonce::from_uncompressed([point; 2].as_flattened().try_into().unwrap());
+        let contribution = Contribution { nonce: nonce.unwrap(), digest: [0; _] };
+        let parts = vec![ReservedPart { replica_index: 0, nonce_id: [0; _], contribution }];
+        let live = ("rid", encode_record(&ReservationRecord { parts, ..finished.clone() }));
+        let [claim, release] = [Consumption::Session("1".into()), Consumption::Released]
+            .map(|consumption| encode_record(&ConsumptionRecord::new(consumption, Duration::ZERO)));
+        let [failed, erased] =
+            [SessionOutcome::Failed(Vec::new()), SessionOutcome::Erased].map(|outcome| {
+                (
+                    "s1",
+                    encode_record(&SessionRecord {
+                        outcome,
+                        ..SessionRecord::create_erased_unused("client".into())
+                    }),
+                )
+            });
+        let claim = ("cid", claim);
+        for (index, (records, expected)) in [
+            (vec![], false),
+            (vec![&live], false),
+            (vec![&live, &claim], false),
+            (vec![&live, &claim, &failed], false),
+            (vec![&live, &claim, &("s1", UNREADABLE_VALUE.into())], false),
+            (vec![&live, &claim, &failed, &("c1/id", release.clone())], true),
+            (vec![&live, &claim, &erased], true),
+            (vec![&live, &claim, &("s1", EXPIRED_VALUE.into())], true),
+            (vec![&live, &("cid", release)], true),
+            (vec![&("rid", encode_record(&finished))], true),
+            (vec![&("rid", EXPIRED_VALUE.into())], true),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            let mut get_value = |key: &Bytes| {
+                Some(records.iter().find(|record| key == record.0).map(|record| record.1.clone()))
+            };
+            assert_eq!(has_nonce_id_ended("id", &mut get_value), Some(expected), "case {index}");
+        }
+    }
+
+    #[test]
+    fn cancellation_log_of_21bc6881_expires_without_a_checkpoint() {
+        let key = b"u0000000000000007/fffffffffffffffe/1/00000000-0001-7000-8000-000000000000";
+        assert!(Horizon { time_ms: 2, clock_ms: 2 }.covers_key(key));
+        assert_eq!(select_expired_keys(key, 2, &mut |_| None).unwrap(), [&key[..]]);
     }
 
     #[test]

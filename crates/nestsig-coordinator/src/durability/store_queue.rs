@@ -13,7 +13,6 @@ use nestsig_records::records::{
 use nestsig_store::{Change, Entry, UNREADABLE_VALUE};
 
 use super::{EXPIRED_VALUE, StoreOperation, StoreResult};
-use crate::reservation::cancellation_log::{Cancellation, LogWriter};
 
 /// The most requests in one operation. With a write intent and a log entry, they fit in one Raft operation.
 const MAX_BATCH_SIZE: usize = 1022;
@@ -27,8 +26,7 @@ pub(crate) enum StoreRequest {
         key: Bytes,
         is_linearizable: bool,
     },
-    /// The same write logs the cancellation.
-    Insert(Bytes, Bytes, Option<Box<Cancellation>>),
+    Insert(Bytes, Bytes),
     Erase(Bytes, Bytes),
     /// An erasure that only saves space, and so waits to share a write.
     Shrink(Bytes, Bytes),
@@ -42,16 +40,7 @@ impl StoreRequest {
 
     /// Replies with the record that `id` durably holds, which may be an earlier one.
     pub(crate) fn insert_record<R: StoredRecord>(id: &str, record: &R) -> Self {
-        Self::insert_ending(id, record, None)
-    }
-
-    /// Like [`Self::insert_record`], for a record that makes `cancellation` due.
-    pub(crate) fn insert_ending<R: StoredRecord>(
-        id: &str,
-        record: &R,
-        cancellation: Option<Cancellation>,
-    ) -> Self {
-        Self::Insert(encode_key::<R>(id), encode_record(record), cancellation.map(Box::new))
+        Self::Insert(encode_key::<R>(id), encode_record(record))
     }
 
     /// Replaces the record that `id` is known to have.
@@ -115,8 +104,6 @@ enum Requester {
     Confirmation(TaskId, Bytes),
     /// The key may have the path of the task's loss, which has this key and value.
     LossPath(TaskId, Bytes, Bytes),
-    /// A log entry. If its write fails, so does the insertion that it accompanies.
-    Companion,
 }
 
 /// The requester and the key of each request in one operation.
@@ -128,14 +115,13 @@ impl Requesters {
         self.0.iter().filter(|(requester, _)| !matches!(requester, Requester::Shrinking(_))).count()
     }
 
-    /// Yields the task and the key of each request that has a task.
+    /// Yields the task and the key of each request.
     pub(crate) fn iterate_tasks(&self) -> impl Iterator<Item = (TaskId, &Bytes)> {
-        self.0.iter().filter_map(|(requester, key)| match requester {
+        self.0.iter().map(|(requester, key)| match requester {
             Requester::Task(id)
             | Requester::Shrinking(id)
             | Requester::Confirmation(id, _)
-            | Requester::LossPath(id, ..) => Some((*id, key)),
-            Requester::Companion => None,
+            | Requester::LossPath(id, ..) => (*id, key),
         })
     }
 }
@@ -144,9 +130,6 @@ impl Requesters {
 pub(crate) struct StoreQueue {
     reads: Vec<(Requester, Bytes, Bytes)>,
     insertions: Vec<(Requester, Bytes, Bytes)>,
-    /// One for each of `insertions`.
-    cancellations: Vec<Option<Box<Cancellation>>>,
-    pub(crate) log: LogWriter,
     erasures: Vec<(Requester, Bytes, Bytes)>,
     shrinkings: Vec<(Requester, Bytes, Bytes)>,
     /// One linearizable read makes all of its batch so, which keeps the batch together.
@@ -154,10 +137,6 @@ pub(crate) struct StoreQueue {
 }
 
 impl StoreQueue {
-    pub(crate) fn new(log: LogWriter) -> Self {
-        Self { log, ..Self::default() }
-    }
-
     pub(crate) fn push_request(&mut self, id: TaskId, request: StoreRequest) {
         let is_shrinking = matches!(request, StoreRequest::Shrink(..));
         let requester = if is_shrinking { Requester::Shrinking(id) } else { Requester::Task(id) };
@@ -190,7 +169,6 @@ impl StoreQueue {
         value: Result<Option<Bytes>, CallError>,
     ) -> Option<(TaskId, StoreReply)> {
         let (id, key, value) = match (requester, value) {
-            (Requester::Companion, _) => return None,
             (Requester::Task(id) | Requester::Shrinking(id), Ok(Some(value))) => {
                 if let Some(path_key) = find_path_key(&key, &value) {
                     self.queue_read(Requester::LossPath(id, key, value), path_key);
@@ -230,10 +208,7 @@ impl StoreQueue {
                 self.has_linearizable_read |= is_linearizable;
                 self.reads.push((requester, key, Bytes::new()));
             }
-            StoreRequest::Insert(key, value, cancellation) => {
-                self.insertions.push((requester, key, value));
-                self.cancellations.push(cancellation);
-            }
+            StoreRequest::Insert(key, value) => self.insertions.push((requester, key, value)),
             StoreRequest::Erase(key, value) => self.erasures.push((requester, key, value)),
             StoreRequest::Shrink(key, value) => self.shrinkings.push((requester, key, value)),
         }
@@ -248,14 +223,7 @@ impl StoreQueue {
             let read = if is_linearizable { StoreOperation::Read } else { StoreOperation::Peek };
             return Some((read(keys), requesters));
         }
-        if let Some((mut entries, mut requesters)) = take_entries(&mut self.insertions) {
-            let cancellations: Vec<_> =
-                self.cancellations.drain(..entries.len()).flatten().map(|boxed| *boxed).collect();
-            if !cancellations.is_empty() {
-                let (key, value) = self.log.create_entry(cancellations);
-                entries.push(Entry { key, value });
-                requesters.0.push((Requester::Companion, Bytes::new()));
-            }
+        if let Some((entries, requesters)) = take_entries(&mut self.insertions) {
             return Some((StoreOperation::Write(Change::Insert(entries)), requesters));
         }
         if is_idle || !self.erasures.is_empty() || self.shrinkings.len() >= MAX_SHRINKING_COUNT {

@@ -3,11 +3,12 @@
 //! A reservation and its use are two write-once records, so any coordinator can continue after a
 //! failover. The signers, not these records, are what prevents a second signature.
 
-pub mod cancellation_log;
 pub(crate) mod commitment;
 pub(crate) mod consumption;
 pub(crate) mod holder_failure;
+pub(crate) mod labels;
 pub(crate) mod queries;
+pub(crate) mod reconciliation;
 pub(crate) mod repeat;
 pub(crate) mod reservation_state;
 
@@ -246,7 +247,7 @@ impl Reserving {
 /// Returns the error for a reservation of `nonce_id` that does not repeat its `record`.
 pub(crate) fn report_conflict(nonce_id: &str, record: &ReservationRecord) -> CallError {
     let usage = if record.is_unreserved() {
-        "was released before it was reserved; use a new ID"
+        "was released or abandoned before it was reserved; use a new ID"
     } else {
         "is recorded for another tree, channel or client"
     };

@@ -15,7 +15,6 @@ use nestsig_records::records::{
 };
 use nestsig_wire::{AttemptId, NonceState};
 
-use super::cancellation_log::Cancellation;
 use super::consumption::{ConsumptionAccess, Resolution};
 use super::holder_failure::Loss;
 use super::{report_deletion, restore_reservation};
@@ -42,8 +41,6 @@ enum State {
     Ending(ConsumptionAccess),
     /// This session has claimed the nonce, and has no record. Only the finished record ends the reservation.
     Finishing(Arc<str>),
-    /// The ID has expired, which this error says. The store refuses its record, but logs its cancellation.
-    LoggingCancellation(CallError),
 }
 
 pub(crate) struct ReservationCall {
@@ -64,9 +61,8 @@ impl Task for ReservationCall {
         commands: &mut Commands,
     ) -> Step<Answer> {
         let Some((tree, record)) = self.reservation.clone() else {
-            match (&self.state, event) {
-                (State::LoggingCancellation(error), _) => return Err(error.clone()),
-                (_, Event::Stored(reply)) => self.begin_resolution(reply, commands)?,
+            match event {
+                Event::Stored(reply) => self.begin_resolution(reply, commands)?,
                 _ => commands
                     .push(StoreRequest::read_record::<ReservationRecord>(&self.nonce_id).into()),
             }
@@ -185,28 +181,22 @@ impl ReservationCall {
             let (owner, nonce_id) = (caller.name.clone(), self.nonce_id.clone());
             commands.push(TreeCommand::CancelFamily { tree: None, owner, nonce_id }.into());
         };
-        let has_no_record = reply.is_absent() || reply.is_expired();
-        let stored = reply.decode_read::<ReservationRecord>();
-        if self.intent == Intent::Release && has_no_record {
-            if let Err(expiry) = stored {
-                cancel_family(commands);
-                self.state = State::LoggingCancellation(expiry);
-            }
+        if self.intent == Intent::Release && reply.is_absent() {
             // The reply returns here, with the record of a reservation that was faster.
             let record = ReservationRecord::create_unreserved(caller.name.clone());
-            let cancellation = Some(Cancellation::new(&self.nonce_id, &record));
-            commands
-                .push(StoreRequest::insert_ending(&self.nonce_id, &record, cancellation).into());
+            commands.push(StoreRequest::insert_record(&self.nonce_id, &record).into());
             return Ok(());
         }
         let authorize_call = match self.intent {
             Intent::Query => authorize_reservation,
             Intent::Release => authorize_release,
         };
-        let record = stored
+        let record = (reply.decode_read::<ReservationRecord>())
             .and_then(|stored| authorize_call(caller, &self.nonce_id, stored))
             .inspect_err(|error| {
-                if self.intent == Intent::Release && error.code == ErrorCode::NotFound {
+                if self.intent == Intent::Release
+                    && matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired)
+                {
                     cancel_family(commands);
                 }
             })?;
@@ -261,18 +251,11 @@ pub(crate) fn finish_reservation(
         let key = encode_key::<ReservationRecord>(nonce_id);
         commands.push(StoreRequest::Shrink(key, encode_record(finished)).into());
     }
-    commands
-        .extend(list_cancel_commands(tree, Cancellation::new(nonce_id, finished)).map(Into::into));
-}
-
-/// Returns the commands that carry out `cancellation` in `tree`, or else anywhere.
-pub(crate) fn list_cancel_commands(
-    tree: Option<&Arc<Tree>>,
-    Cancellation { nonce_id, owner, attempt_id, .. }: Cancellation,
-) -> impl Iterator<Item = TreeCommand> + use<> {
-    let attempt = (attempt_id != AttemptId::default())
-        .then(|| TreeCommand::Cancel(tree.cloned(), attempt_id));
-    attempt.into_iter().chain([TreeCommand::CancelFamily { tree: tree.cloned(), owner, nonce_id }])
+    if finished.attempt_id != AttemptId::default() {
+        commands.push(TreeCommand::Cancel(tree.cloned(), finished.attempt_id).into());
+    }
+    let (tree, owner, nonce_id) = (tree.cloned(), finished.owner.clone(), nonce_id.clone());
+    commands.push(TreeCommand::CancelFamily { tree, owner, nonce_id }.into());
 }
 
 fn describe_consumption(consumption: Consumption) -> ReservationState {

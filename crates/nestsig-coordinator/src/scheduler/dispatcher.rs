@@ -29,6 +29,7 @@ use crate::blame::{Blame, Inquiry, LeaderState, Suspicion};
 use crate::config::CoordinatorConfig;
 use crate::reservation::commitment::{AttemptKey, restore_nonces};
 use crate::reservation::holder_failure::HolderFailure;
+use crate::reservation::labels::LabelKey;
 use crate::reservation::queries::{Query, QueryKind};
 use crate::session::attempt::SessionRequest;
 use crate::task::{Demand, Denial, Event, Need, TreeCommand};
@@ -72,6 +73,8 @@ pub(crate) struct Dispatcher {
     check_id: Option<(AttemptId, Instant)>,
     sweep_at: Option<Instant>,
     attempt_key: AttemptKey,
+    /// `None` until the store's settings are known.
+    pub(crate) label_key: Option<LabelKey>,
     rng: ChaCha20Rng,
 }
 
@@ -98,6 +101,7 @@ impl Dispatcher {
             check_id: None,
             sweep_at: None,
             attempt_key: AttemptKey::new(audit_key),
+            label_key: None,
             rng: ChaCha20Rng::from_seed(seed),
         }
     }
@@ -107,6 +111,7 @@ impl Dispatcher {
         self.trees = Arc::new(self.trees.rebuild(&config, &mut self.rounds.fanout)?);
         self.rounds.slots.set_child_count(self.rounds.fanout.replicas().count_children());
         self.attempt_key = AttemptKey::new(&config.audit_key);
+        self.label_key = None;
         self.audit_key = config.audit_key;
         self.hedging.policy = config.hedging;
         Ok(())
@@ -509,9 +514,11 @@ impl Dispatcher {
                 let deadline = now + if is_shortened { remaining / 2 } else { remaining };
                 let attempt_id =
                     self.attempt_key.draw_attempt(&origin.caller, nonce_id, &mut self.rng);
+                let label =
+                    (self.label_key.as_ref()).map(|key| key.seal_label(&attempt_id, nonce_id));
                 let round = Round::new(
                     id,
-                    Purpose::Reservation { channel: *channel },
+                    Purpose::Reservation { channel: *channel, label },
                     tree.clone(),
                     attempt_id,
                     deadline,

@@ -10,6 +10,7 @@ use nestsig_node::control::retries::RetryBudgets;
 use nestsig_node::fanout::{ChildId, ChildNonce, Fanout, Fault, Outcome, RoundHeader};
 use nestsig_records::call::TaskId;
 use nestsig_wire::AttemptId;
+use nestsig_wire::listing::Label;
 use nestsig_wire::machine::PeerId;
 use nestsig_wire::report::is_blank_report;
 use rustc_hash::FxHashSet;
@@ -33,6 +34,7 @@ pub(crate) enum Purpose {
     Attempt(Box<Attempt>, Vec<ChildNonce>),
     Reservation {
         channel: u32,
+        label: Option<Label>,
     },
     Query,
     Check,
@@ -222,7 +224,7 @@ impl Rounds {
                 }
                 (Outcome::Queried(_), Purpose::Trace) => {}
                 (Outcome::Queried(state), _) => self.events.push_back((id, Event::Queried(state))),
-                (Outcome::Committed(nonces), Purpose::Reservation { channel }) => {
+                (Outcome::Committed(nonces), Purpose::Reservation { channel, .. }) => {
                     let parts = create_parts(self.fanout.replicas(), &nonces);
                     let commitment = Commitment { attempt_id, tree, channel, parts };
                     self.held_commitments.push_commitment(id, commitment, &nonces);
@@ -279,15 +281,15 @@ impl Rounds {
                 self.fanout.start_signing(now, round.header, nonces, context, round);
             }
             &mut Purpose::Probe(id) => {
-                self.fanout.start_commit(now, round.header, &[id], false, round)
+                self.fanout.start_commit(now, round.header, &[id], false, None, round)
             }
-            _ => self.fanout.start_commit(
-                now,
-                round.header,
-                &round.tree.child_ids.clone(),
-                true,
-                round,
-            ),
+            Purpose::Reservation { label, .. } => {
+                let (label, tree) = (label.take(), round.tree.clone());
+                self.fanout.start_commit(now, round.header, &tree.child_ids, true, label, round)
+            }
+            purpose => {
+                unreachable!("{:?} is sent without a batch", std::mem::discriminant(purpose))
+            }
         }
     }
 

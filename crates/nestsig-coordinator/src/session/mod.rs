@@ -335,7 +335,8 @@ fn start_insertion(
         commands.push(StoreRequest::insert_record(session_id, record).into());
         return State::Recording;
     };
-    let cancellation = reserved.get_cancellation(&record.outcome);
-    let request = StoreRequest::insert_ending(session_id, record, cancellation);
-    State::RecordingReserved(reserved, Box::new(RetriedInsertion::start_request(request, commands)))
+    State::RecordingReserved(
+        reserved,
+        Box::new(RetriedInsertion::start(session_id, record, commands)),
+    )
 }

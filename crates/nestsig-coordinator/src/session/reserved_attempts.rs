@@ -21,7 +21,6 @@ use super::attempt::{NewAttempt, SessionRequest, derive_reserved_attempt_id};
 use crate::access::{authorize_reservation, check_owner, report_missing_reservation};
 use crate::blame::{Blame, Inquiry};
 use crate::durability::store_queue::StoreReply;
-use crate::reservation::cancellation_log::Cancellation;
 use crate::reservation::consumption::{ConsumptionAccess, Resolution};
 use crate::reservation::holder_failure::Loss;
 use crate::reservation::reservation_state::finish_reservation;
@@ -149,12 +148,6 @@ impl ReservedAttempts {
             (state, _) => self.state = state,
         }
         Ok(None)
-    }
-
-    /// Returns what cancels the parts that are left once the session is recorded with `outcome`.
-    pub(crate) fn get_cancellation(&self, outcome: &SessionOutcome) -> Option<Cancellation> {
-        (self.is_spent && matches!(outcome, SessionOutcome::NonceLost(_)))
-            .then(|| Cancellation::new(&self.nonce_id, &self.reservation))
     }
 
     /// Shrinks the reservation's record and cancels the holders' entries, now that the store holds the

@@ -18,10 +18,7 @@ pub(crate) struct RetriedInsertion {
 
 impl RetriedInsertion {
     pub(crate) fn start<R: StoredRecord>(id: &str, record: &R, commands: &mut Commands) -> Self {
-        Self::start_request(StoreRequest::insert_record(id, record), commands)
-    }
-
-    pub(crate) fn start_request(request: StoreRequest, commands: &mut Commands) -> Self {
+        let request = StoreRequest::insert_record(id, record);
         commands.push(request.clone().into());
         Self { request, failure_count: 0, retry_at: None }
     }

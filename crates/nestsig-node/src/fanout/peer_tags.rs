@@ -37,12 +37,7 @@ pub(super) struct PeerTags {
     arrival_times: Vec<Instant>,
     /// The tags that only expired lists have had, each with the latest arrival of such a list.
     expired_tags: FxHashMap<ReplicaTag, Instant>,
-    /// Those of `expired_tags` that this node had no address for at their expiry. A wildcard is none of them: a
-    /// replica that has issued a nonce has answered, and no later list would withdraw the wildcard.
-    lacked_tags: FxHashSet<ReplicaTag>,
     has_silent_peer: bool,
-    /// Whether this node had every replica of its peers when last none of them was silent, and still has them.
-    had_replicas_of_peers: bool,
     /// When the number of lists last changed, or `None` before the first list.
     changed_at: Option<Instant>,
     /// Whether the list of every peer that can send one has arrived.
@@ -68,11 +63,6 @@ impl PeerTags {
         self.update_completeness(now);
     }
 
-    /// Notes that this node has removed an address, which a silent peer may still have.
-    pub(super) fn record_removal(&mut self) {
-        self.had_replicas_of_peers = false;
-    }
-
     pub(super) fn update_completeness(&mut self, now: Instant) {
         self.is_complete =
             self.changed_at.is_some_and(|time| now >= time + STATUS_COLLECTION_DURATION);
@@ -87,24 +77,8 @@ impl ReplicaSet {
         lists: Vec<(Instant, FxHashSet<ReplicaTag>)>,
         has_silent_peer: bool,
     ) {
-        let mut lacked_tags = std::mem::take(&mut self.peer_tags.lacked_tags);
-        if lists.len() < self.peer_tags.lists.len() && !self.has_listed_replicas() {
-            let wildcards = (0..self.count_children()).map(|id| self.compute_wildcard(ChildId(id)));
-            let ignored_tags = FxHashSet::from_iter(wildcards.chain(self.list_all_tags()));
-            for (list, time) in self.peer_tags.lists.iter().zip(&self.peer_tags.arrival_times) {
-                let other_tags = list.difference(&ignored_tags);
-                lacked_tags.extend(other_tags.filter(|tag| !self.had_address_at(**tag, *time)));
-            }
-        }
         self.peer_tags.set_lists(now, lists);
-        lacked_tags.retain(|tag| {
-            self.peer_tags.expired_tags.contains_key(tag) && !self.has_address_of(*tag)
-        });
-        (self.peer_tags.lacked_tags, self.peer_tags.has_silent_peer) =
-            (lacked_tags, has_silent_peer);
-        if !has_silent_peer {
-            self.peer_tags.had_replicas_of_peers = self.has_listed_replicas();
-        }
+        self.peer_tags.has_silent_peer = has_silent_peer;
     }
 
     /// Returns at most `max_count` tags for the peer coordinators. `max_count` must be at least 2.
@@ -150,29 +124,12 @@ impl ReplicaSet {
         self.peer_tags.lists.iter().any(lacks_tag).then_some(published_at)
     }
 
-    /// Returns whether this node has every replica that a peer coordinator lists, or listed before it stopped.
-    pub fn has_replicas_of_peers(&self) -> bool {
-        let PeerTags { lacked_tags, has_silent_peer, had_replicas_of_peers, .. } = &self.peer_tags;
-        lacked_tags.is_empty()
-            && (!has_silent_peer || *had_replicas_of_peers)
-            && self.has_listed_replicas()
-    }
-
     fn has_address_of(&self, tag: ReplicaTag) -> bool {
         self.list_configured_peers().any(|peer| self[peer].tags.contains_tag(tag))
     }
 
     fn had_address_at(&self, tag: ReplicaTag, time: Instant) -> bool {
         self.list_peers().any(|peer| self[peer].tags.was_configured_with(tag, time))
-    }
-
-    fn has_listed_replicas(&self) -> bool {
-        let tags = self.list_all_tags();
-        let (checksum, tags) = (compute_checksum(&tags), FxHashSet::from_iter(tags));
-        self.peer_tags.lists.iter().all(|list| match list.contains(&TRUNCATION_MARKER) {
-            true => list.contains(&checksum),
-            false => list.is_subset(&tags),
-        })
     }
 
     /// Lists the latest tag of each configured replica. One that has never answered may be any process of its
@@ -229,21 +186,6 @@ mod tests {
         let key = nestsig_musig::SecretKey::from_bytes(&[1; 32]).unwrap().public_key();
         let heartbeat_timeout = Duration::from_secs(1);
         ChildConfig { name: "child".into(), key, addresses, heartbeat_timeout }
-    }
-
-    #[test]
-    fn expired_list_blocks_checkpoints_with_an_issuer_but_not_with_a_wildcard() {
-        for is_wildcard in [true, false] {
-            let (now, mut replicas) = (Instant::now(), ReplicaSet::default());
-            // Without addresses, this node lists no wildcard itself.
-            let config = create_config(Vec::new());
-            let child_id = replicas.configure_children([(&config, Vec::new())].into_iter())[0];
-            let tag = if is_wildcard { replicas.compute_wildcard(child_id) } else { [1; _] };
-            replicas.set_tags_of_peers(now, vec![(now, FxHashSet::from_iter([tag]))], false);
-            assert!(!replicas.has_replicas_of_peers());
-            replicas.set_tags_of_peers(now, Vec::new(), false);
-            assert_eq!(replicas.has_replicas_of_peers(), is_wildcard);
-        }
     }
 
     #[test]

@@ -21,7 +21,6 @@ impl<T> Fanout<T> {
     ) {
         let Children { replicas, pools } = &mut self.children;
         replicas[peer].tags.removed_at = Some(now);
-        replicas.peer_tags.record_removal();
         pools.record_withdrawal().has_new_epoch = true;
         if self.rounds.single_use.awaits_reply(now, peer) {
             // The link stays open, so the child must be told to free its pooled nonces.

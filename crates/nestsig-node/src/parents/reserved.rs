@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use nestsig_wire::NonceId;
+use nestsig_wire::reservation_id::get_attempt_number;
+use nestsig_wire::{AttemptId, NonceId};
 use slab::Slab;
 
 use super::binding::Binding;
+use super::listing::{LabelEntry, LabelIndex};
 use super::quota::Account;
 
 /// A parent's index and the ID of a nonce reserved for it.
@@ -15,7 +17,7 @@ pub(crate) type ReservationKey = (usize, NonceId);
 /// A reserved nonce. It counts against `account` until it is removed, even after it has signed.
 pub(super) struct Entry<T> {
     account: Account,
-    attempt_number: u32,
+    attempt_id: AttemptId,
     /// `None` while a signer's task has the secret, and once that has signed.
     pub(super) value: Option<T>,
     pub(super) binding: Option<Box<Binding>>,
@@ -27,11 +29,13 @@ pub(super) struct ReservedNonces<T> {
     /// One tree per parent. The nonce quota keeps the slab's indexes far below 2^32.
     indexes: Vec<BTreeMap<NonceId, u32>>,
     values: Slab<Entry<T>>,
+    /// Each key ends with an index of `values`.
+    labels: LabelIndex,
 }
 
 impl<T> Default for ReservedNonces<T> {
     fn default() -> Self {
-        Self { indexes: Vec::new(), values: Slab::new() }
+        Self { indexes: Vec::new(), values: Slab::new(), labels: LabelIndex::default() }
     }
 }
 
@@ -53,22 +57,26 @@ impl<T> ReservedNonces<T> {
         self.values.get_mut(index as usize)
     }
 
+    pub(super) fn get_labels(&self) -> &LabelIndex {
+        &self.labels
+    }
+
     /// `nonce_id` must be unused.
     pub(super) fn insert(
         &mut self,
         account: Account,
         nonce_id: NonceId,
-        attempt_number: u32,
+        attempt_id: AttemptId,
+        label: Option<LabelEntry>,
         value: T,
     ) {
         let parent_index = account.parent_index;
         self.indexes.resize_with(self.indexes.len().max(parent_index + 1), BTreeMap::new);
-        let index = self.values.insert(Entry {
-            account,
-            attempt_number,
-            value: Some(value),
-            binding: None,
-        }) as u32;
+        let entry = Entry { account, attempt_id, value: Some(value), binding: None };
+        let index = self.values.insert(entry) as u32;
+        if let Some(label) = label {
+            self.labels.insert((parent_index as u32, attempt_id, index), label);
+        }
         self.indexes[parent_index].insert(nonce_id, index);
     }
 
@@ -77,7 +85,9 @@ impl<T> ReservedNonces<T> {
         (parent_index, nonce_id): &ReservationKey,
     ) -> Option<(Account, Option<T>)> {
         let index = self.indexes.get_mut(*parent_index)?.remove(nonce_id)?;
-        self.values.try_remove(index as usize).map(|entry| (entry.account, entry.value))
+        let entry = self.values.try_remove(index as usize)?;
+        self.labels.remove(&(*parent_index as u32, entry.attempt_id, index));
+        Some((entry.account, entry.value))
     }
 
     /// Removes the first nonce of the parent whose ID is in `nonce_ids`, and that has `attempt_number`
@@ -90,8 +100,9 @@ impl<T> ReservedNonces<T> {
     ) -> Option<(Account, Option<T>)> {
         let (&nonce_id, _) =
             self.indexes.get(parent_index)?.range(nonce_ids).find(|(_, index)| {
-                attempt_number
-                    .is_none_or(|number| number == self.values[**index as usize].attempt_number)
+                attempt_number.is_none_or(|number| {
+                    number == get_attempt_number(&self.values[**index as usize].attempt_id)
+                })
             })?;
         self.remove(&(parent_index, nonce_id))
     }
@@ -104,10 +115,14 @@ impl<T> ReservedNonces<T> {
     /// Drops the values that match `predicate`, and returns the account of each.
     pub(super) fn remove_if(&mut self, predicate: impl Fn(&T) -> bool) -> Vec<Account> {
         let mut accounts = Vec::new();
-        for tree in &mut self.indexes {
+        for (parent_index, tree) in self.indexes.iter_mut().enumerate() {
             tree.retain(|_, &mut index| {
                 let is_match = self.values[index as usize].value.as_ref().is_some_and(&predicate);
-                accounts.extend(is_match.then(|| self.values.remove(index as usize).account));
+                if is_match {
+                    let entry = self.values.remove(index as usize);
+                    self.labels.remove(&(parent_index as u32, entry.attempt_id, index));
+                    accounts.push(entry.account);
+                }
                 !is_match
             });
         }

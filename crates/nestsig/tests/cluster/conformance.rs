@@ -165,6 +165,8 @@ async fn checks_find_planted_defects() {
             "self.handle_sign(reader.read_sign_request()); __import__('time').sleep(0.003)",
             "ahead of queued work",
         ),
+        ("self._labels.pop(nonce_id, None)", "pass", "in pages"),
+        ("last_id = entries[-1][0]", "pass", "in pages"),
         ("if not is_family:", "if not __import__('time').sleep(5e-5):", "after many Cancels"),
     ];
     let check_defect = async |(original, replacement, expected)| {

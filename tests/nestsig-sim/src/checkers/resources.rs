@@ -116,15 +116,15 @@ impl Simulation {
         }
     }
 
-    /// Returns whether a release at `submitted_at` must be repeated. A coordinator's restart counts only because
-    /// the replay of its log is part of the driver, which is not simulated.
+    /// Returns whether a release at `submitted_at` must be repeated. A node without capabilities lists nothing, so
+    /// any fault can lose its cancellation.
     pub(crate) fn may_lose_cancellation(&self, submitted_at: Duration) -> bool {
         let faults = self.checkers.faults.list_faults(&(submitted_at..=self.now));
-        faults.iter().any(|period| match period.fault {
-            Fault::Crash | Fault::GracefulRestart | Fault::OldDisk => period.name == COORDINATOR,
-            Fault::UnreliableLinks | Fault::MemoryRollback | Fault::MemoryClone => true,
-            fault => fault == Fault::Dishonest(Misbehavior::WithheldReleases),
-        })
+        !self.cluster.spec.unannounced_nodes.is_empty()
+            || faults.iter().any(|period| match period.fault {
+                Fault::UnreliableLinks | Fault::MemoryRollback | Fault::MemoryClone => true,
+                fault => fault == Fault::Dishonest(Misbehavior::WithheldReleases),
+            })
     }
 
     /// A release frees every nonce of its ID, even one that a stopped coordinator never recorded.

@@ -26,9 +26,26 @@ const FAILURE_HEADER_BYTES: usize = 9;
 /// No field but a request ID has a structure, so a longer run of one byte is visible padding.
 const MAX_EQUAL_BYTES: usize = 16;
 
+const PAGE_TYPE: u8 = 11;
+const RELIST_TYPE: u8 = 12;
+
+/// Returns what follows the page at the start of `frame`. Its size may depend only on the labels that it repeats.
+fn skip_page(frame: &[u8]) -> Option<&[u8]> {
+    let (entry_count, entries) = frame.get(1 + 8 + 16..)?.split_first_chunk()?;
+    (0..u32::from_be_bytes(*entry_count)).try_fold(entries, |entries, _| {
+        let (label_length, remainder) = entries.get(16..)?.split_first_chunk()?;
+        remainder.get(u32::from_be_bytes(*label_length) as usize..)
+    })
+}
+
 /// With `may_forward_padding`, the sender may pass on a report that a dishonest child wrote.
 pub(super) fn check_record_sizes(address: &str, mut frame: &[u8], may_forward_padding: bool) {
     while let Some(&record_type) = frame.first() {
+        if let PAGE_TYPE | RELIST_TYPE = record_type {
+            frame = if record_type == PAGE_TYPE { skip_page(frame) } else { Some(&frame[1..]) }
+                .unwrap_or_else(|| panic!("promise 5: {address} sent a truncated page"));
+            continue;
+        }
         let Some(&size) = RECORD_SIZES.get(usize::from(record_type).wrapping_sub(1)) else {
             panic!("promise 5: {address} sent the unknown record type {record_type}");
         };
@@ -72,7 +89,9 @@ impl ParentViews {
                 ParentRecord::Commit { header, is_reserved: false } => {
                     (header.request_id, "commit")
                 }
-                ParentRecord::Commit { header, .. } => (header.request_id, "reservation"),
+                ParentRecord::Commit { header, .. } | ParentRecord::Reserve { header, .. } => {
+                    (header.request_id, "reservation")
+                }
                 ParentRecord::Sign(request) => (request.header.request_id, "sign"),
                 ParentRecord::Check { header, .. } => (header.request_id, "check"),
                 ParentRecord::Trace { header } => (header.request_id, "trace"),
@@ -125,6 +144,9 @@ impl Simulation {
                 ),
                 ChildRecord::Loss { request_id, .. } => (Some(request_id), "loss"),
                 ChildRecord::Announcement(_) => (None, "announcement"),
+                ChildRecord::Page { page, .. } if page.entries.is_empty() => (None, "empty page"),
+                ChildRecord::Page { .. } => (None, "page"),
+                ChildRecord::Relist => (None, "relist"),
                 ChildRecord::Ignored => (None, "ignored"),
             };
             let request_type = request_id.and_then(|id| views.request_types.get(&(link, id)));

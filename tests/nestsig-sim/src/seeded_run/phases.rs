@@ -200,6 +200,12 @@ impl Simulation {
                 entry.result,
                 Some(Ok(Answer::ReservationState(_, ReservationState::Released, _)))
             );
+            // A signed ID needs no release, even for an attempt that was never recorded.
+            if let (Call::Sign(call), Some(Ok(_))) = (&entry.call, &entry.result)
+                && !self.may_lose_cancellation(entry.submitted_at)
+            {
+                released_ids.extend(call.nonce_id.clone());
+            }
             match entry.call {
                 Call::ReleaseNonce { nonce_id }
                     if is_released && !self.may_lose_cancellation(entry.submitted_at) =>

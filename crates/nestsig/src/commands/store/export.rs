@@ -6,11 +6,11 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use nestsig_backup::{BackupSource, visit_records};
 use nestsig_coordinator::EXPIRED_VALUE;
-use nestsig_coordinator::reservation::cancellation_log::LogRecord;
 use nestsig_records::call::Culprit;
 use nestsig_records::records::{
-    CompletionRecord, Consumption, ConsumptionRecord, DECISION_KEY_PREFIX, ReservationRecord,
-    SessionOutcome, SessionRecord, StoredRecord, decode_record,
+    CANCELLATION_LOG_KEY_PREFIX, CompletionRecord, Consumption, ConsumptionRecord,
+    DECISION_KEY_PREFIX, ReservationRecord, SessionOutcome, SessionRecord, StoredRecord,
+    decode_record,
 };
 use nestsig_store::{Consistency, Entry, FIRST_CLIENT_KEY, RecordStore, UNREADABLE_VALUE};
 use nestsig_store_postgres::{PostgresConfig, PostgresStore};
@@ -65,7 +65,7 @@ impl LineWriter {
     }
 
     fn write_line(&mut self, Entry { key, value }: Entry) -> Result<()> {
-        if matches!(key.first(), Some(&(LogRecord::KEY_PREFIX | DECISION_KEY_PREFIX)))
+        if matches!(key.first(), Some(&(CANCELLATION_LOG_KEY_PREFIX | DECISION_KEY_PREFIX)))
             || value == EXPIRED_VALUE
         {
             return Ok(());

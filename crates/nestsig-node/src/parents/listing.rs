@@ -1,0 +1,178 @@
+//! The index of the reservations' labels, and the answers to a parent's `List`.
+//!
+//! A group's children cannot tell its parents apart, and an attempt ID suffices for a cancellation. A group therefore
+//! appends a hash of its parent's name to each label that it forwards, and lists an entry only to that parent.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
+use std::time::Instant;
+
+use nestsig_signer_core::hash::hash_parts;
+use nestsig_wire::listing::{
+    Label, ListRequest, MAX_LABEL_BYTES, MAX_PAGE_ENTRIES, Page, PageEntry,
+};
+use nestsig_wire::machine::LinkId;
+use nestsig_wire::{AttemptId, ChildRecord};
+
+use super::{ParentItem, Parents, Request};
+use crate::token_bucket::TokenBucket;
+
+/// The pages with entries that one link gets per second. A coordinator asks for 50, and each level of
+/// replicated groups can double that.
+const MAX_PAGE_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
+/// The unanswered `List` requests of one link.
+const MAX_PENDING_LIST_COUNT: usize = 1024;
+
+/// What a `List` needs to know of a reservation.
+pub(super) struct LabelEntry {
+    pub(super) label: Label,
+    /// The link on which it was issued.
+    pub(super) link: LinkId,
+}
+
+/// The parent's index, the attempt ID and a number that distinguishes the nonces of one attempt.
+type LabelKey = (u32, AttemptId, u32);
+
+#[derive(Default)]
+pub(super) struct LabelIndex {
+    entries: BTreeMap<LabelKey, LabelEntry>,
+    /// Of the entries, by their link. No count is 0.
+    counts: BTreeMap<LinkId, usize>,
+}
+
+impl LabelIndex {
+    pub(super) fn insert(&mut self, key: LabelKey, entry: LabelEntry) {
+        *self.counts.entry(entry.link).or_default() += 1;
+        self.entries.insert(key, entry);
+    }
+
+    pub(super) fn remove(&mut self, key: &LabelKey) {
+        if let Some(LabelEntry { link, .. }) = self.entries.remove(key)
+            && let Some(count) = self.counts.get_mut(&link)
+        {
+            *count -= 1;
+            if *count == 0 {
+                self.counts.remove(&link);
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LinkListings {
+    /// Whether a `List` has arrived since the latest `Relist`. A parent that sends none may not know that record.
+    accepts_relist: bool,
+    pending_count: usize,
+    pages: TokenBucket,
+}
+
+/// An admitted `List`.
+#[derive(Debug)]
+#[must_use]
+pub struct Listing {
+    /// The arrival time plus the request's timeout.
+    pub deadline: Instant,
+    /// As requested.
+    pub range: RangeInclusive<AttemptId>,
+    link: LinkId,
+    request_id: u64,
+    /// The node's own reservations.
+    page: Page,
+}
+
+impl<T> Parents<T> {
+    pub(super) fn admit_listing(&mut self, now: Instant, link_id: LinkId, request: ListRequest) {
+        let Some(link) = self.links.get_mut(&link_id) else { return };
+        link.listings.accepts_relist = true;
+        link.listings.pending_count += 1;
+        let (parent_index, pending_count) = (link.parent_index, link.listings.pending_count);
+        let page = self.create_own_page(parent_index as u32, &request);
+        let ListRequest { request_id, timeout, range, .. } = request;
+        let listing = Listing { deadline: now + timeout, range, link: link_id, request_id, page };
+        if pending_count > MAX_PENDING_LIST_COUNT {
+            self.send_page(now, listing, None);
+            self.request_relist_if(now, |id, _| id == link_id);
+        } else {
+            self.items.push_back(ParentItem::List(listing));
+        }
+    }
+
+    /// Returns the label under which a group's children must keep their parts of the reservation of `request`.
+    pub(crate) fn create_child_label(&self, request: &Request) -> Option<Label> {
+        let suffix = compute_label_suffix(self.get_parent_name(request));
+        let label = [&request.label.as_ref()?[..], &suffix].concat();
+        (label.len() <= MAX_LABEL_BYTES).then(|| label.into())
+    }
+
+    /// Answers `listing`. A group adds its children's merged page.
+    pub(crate) fn send_page(&mut self, now: Instant, listing: Listing, child_page: Option<Page>) {
+        let Some(link) = self.links.get_mut(&listing.link) else { return };
+        link.listings.pending_count -= 1;
+        let mut page = listing.page;
+        if let Some(Page { last_id, entries }) = child_page {
+            let suffix = compute_label_suffix(&link.parent_name);
+            let entries = entries.into_iter().filter_map(|PageEntry { attempt_id, label }| {
+                Some(PageEntry { attempt_id, label: label.strip_suffix(&suffix)?.into() })
+            });
+            page.merge_page(Page { last_id, entries: entries.collect() });
+        }
+        let is_limited =
+            !page.entries.is_empty() && !link.listings.pages.take_token(now, MAX_PAGE_RATE);
+        if is_limited {
+            page.entries.clear();
+        }
+        link.outbox.push(now, &ChildRecord::Page { request_id: listing.request_id, page });
+        if is_limited {
+            self.request_relist_if(now, |id, _| id == listing.link);
+        }
+    }
+
+    /// Tells every parent that a cancellation may have been lost, or a page may have lacked entries.
+    pub(crate) fn request_relist(&mut self, now: Instant) {
+        self.request_relist_if(now, |_, _| true);
+    }
+
+    /// Like [`Self::request_relist`], on each link whose ID and parent's index match `is_affected`.
+    pub(super) fn request_relist_if(
+        &mut self,
+        now: Instant,
+        is_affected: impl Fn(LinkId, usize) -> bool,
+    ) {
+        for (link_id, link) in &mut self.links {
+            if is_affected(*link_id, link.parent_index)
+                && std::mem::take(&mut link.listings.accepts_relist)
+            {
+                link.outbox.push(now, &ChildRecord::Relist);
+            }
+        }
+    }
+
+    /// Examines at most one page of reservations, even if it then omits them.
+    fn create_own_page(&self, parent_index: u32, request: &ListRequest) -> Page {
+        let (first_id, last_id) = request.range.clone().into_inner();
+        let keys = (parent_index, first_id, 0)..=(parent_index, last_id, u32::MAX);
+        let mut page = Page::create_empty(&request.range);
+        let LabelIndex { entries, counts } = self.reserved.get_labels();
+        let is_omitted = |link: &LinkId| request.omits_open_links && self.links.contains_key(link);
+        if counts.keys().all(is_omitted) {
+            return page;
+        }
+        let entries = entries.range(keys).take(MAX_PAGE_ENTRIES);
+        for (index, (&(_, attempt_id, _), entry)) in entries.enumerate() {
+            if !is_omitted(&entry.link) {
+                page.entries.push(PageEntry { attempt_id, label: entry.label.clone() });
+            }
+            if index + 1 == MAX_PAGE_ENTRIES {
+                page.last_id = attempt_id;
+            }
+        }
+        page.entries.dedup_by_key(|entry| entry.attempt_id);
+        page
+    }
+}
+
+fn compute_label_suffix(parent_name: &str) -> [u8; 8] {
+    let digest = hash_parts("nestsig/label-suffix", &[parent_name.as_bytes()]);
+    std::array::from_fn(|index| digest[index])
+}
