@@ -8,7 +8,10 @@ use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_wire::outbox::Outbox;
 use nestsig_wire::report::{Reason, open_report};
 use nestsig_wire::reservation_id::has_replica_tag;
-use nestsig_wire::{Capabilities, ChildRecord, NonceState, ParentRecord, SignRequest};
+use nestsig_wire::{
+    AttemptId, Capabilities, ChildRecord, FetchRequest, NonceState, ParentRecord, RequestHeader,
+    SignRequest,
+};
 
 use crate::checks::{TREE_KEY, add_counterparty, list_checks, prepare_with_new_nonce};
 use crate::listing::{check_pages, check_relist};
@@ -72,15 +75,14 @@ pub const COUNTERPARTY_CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         },
     ),
     (
-        Capabilities::CHECKS,
+        Capabilities::FETCH,
         list_checks! {
-            "answers a Check without consuming the nonce" => check_reservation_checks,
+            "answers a Fetch with the reserved nonce or a loss, and answers a Trace" => check_fetch,
         },
     ),
     (
         Capabilities::BINDING,
         list_checks! {
-            "answers a Check and a Trace for a nonce that a request can bind" => check_reservation_checks,
             "repeats the reply of a reserved nonce only for an identical request" => check_binding,
         },
     ),
@@ -236,28 +238,50 @@ async fn check_replica_tags(device: &Device) -> Result<()> {
     Ok(())
 }
 
-async fn check_reservation_checks(device: &Device) -> Result<()> {
-    let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
-    let nonce = link.commit_nonce(tree, true).await?;
-    let prepared = link.prepare_request(tree, nonce, add_counterparty(TREE_KEY)?)?;
-    let [header, trace_header] = [(); 2].map(|()| link.create_header(tree));
-    for (header, record) in [
-        (header, ParentRecord::Check { header, nonce_id: nonce.id }),
-        (trace_header, ParentRecord::Trace { header: trace_header }),
-    ] {
-        link.send_records([record]);
-        let reply = link.receive_record(Some(header.request_id)).await?;
-        ensure!(
-            matches!(reply, ChildRecord::NonceState { state: NonceState::Live, .. }),
-            "unused nonce: expected the state live"
-        );
-    }
-    link.sign_request(&prepared).await?;
-    link.send_records([ParentRecord::Release { nonce_id: nonce.id }]);
-
+/// Returns the header of a Fetch for `reservation_id`, and its reply.
+async fn fetch_nonce(
+    link: &mut ChildLink,
+    tree: &SyntheticTree,
+    reservation_id: AttemptId,
+) -> Result<(RequestHeader, ChildRecord)> {
     let header = link.create_header(tree);
-    link.send_records([ParentRecord::Check { header, nonce_id: nonce.id }]);
-    let ChildRecord::Loss { report, .. } = link.receive_record(Some(header.request_id)).await?
+    link.send_records([ParentRecord::Fetch(FetchRequest {
+        header,
+        reservation_id,
+        awaits_holders: true,
+        label: None,
+    })]);
+    Ok((header, link.receive_record(Some(header.request_id)).await?))
+}
+
+async fn check_fetch(device: &Device) -> Result<()> {
+    let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
+    let header = link.create_header(tree);
+    let (reservation_id, commit_id) = (header.attempt_id, header.request_id);
+    link.send_records([ParentRecord::Commit { header, is_reserved: true }]);
+    let ChildRecord::Nonce { nonce_id, nonce, digest, .. } =
+        link.receive_record(Some(commit_id)).await?
+    else {
+        bail!("reserved Commit: expected a nonce");
+    };
+
+    let mut link = ChildLink::open(device).await?;
+    let (header, reply) = fetch_nonce(&mut link, tree, reservation_id).await?;
+    ensure!(
+        reply == ChildRecord::Nonce { request_id: header.request_id, nonce_id, nonce, digest },
+        "Fetch: expected the Commit's reply again"
+    );
+    let header = link.create_header(tree);
+    link.send_records([ParentRecord::Trace { header }]);
+    let reply = link.receive_record(Some(header.request_id)).await?;
+    ensure!(
+        matches!(reply, ChildRecord::NonceState { state: NonceState::Live, .. }),
+        "Trace: expected the state live"
+    );
+
+    link.send_records([ParentRecord::Release { nonce_id }]);
+    let (header, ChildRecord::Loss { report, .. }) =
+        fetch_nonce(&mut link, tree, reservation_id).await?
     else {
         bail!("released nonce: expected a loss");
     };

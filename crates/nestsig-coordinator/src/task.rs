@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use nestsig_node::control::hedging::HedgeRequest;
 use nestsig_node::fanout::{ChildId, ChildNonce, Signed};
 use nestsig_records::call::{Answer, CallError, Culprit, Origin, Reservation, ResultLogger};
-use nestsig_records::records::{ReservationRecord, SessionOutcome};
+use nestsig_records::records::{ReservationRecord, ReservedPart, SessionOutcome};
 use nestsig_wire::{AttemptId, NonceState};
 
 use crate::blame::{Blame, Evidence, Inquiry};
@@ -72,12 +72,19 @@ pub(crate) enum Event {
     Committed(Box<(Commitment, Option<Reservation>)>),
     /// The worst state of a reserved nonce's parts.
     Queried(NonceState),
-    /// A check has ended. It has found a loss only if a holder has answered so.
-    Checked(Option<Loss>),
+    Fetched(FetchResult),
     /// The attempt with a reserved nonce has failed.
     Unsigned(Blame),
     /// The answer to an inquiry, or the verdict on a child that fails every request while the task waits.
     Blamed(Blame),
+}
+
+/// What a fetch of a reserved nonce has found.
+pub(crate) enum FetchResult {
+    /// Its parts, each under the ID that its present holder knows.
+    Found(Vec<ReservedPart>),
+    Lost(Loss),
+    Unknown,
 }
 
 /// Why a [`Demand`] gets no slot.
@@ -127,10 +134,11 @@ pub(crate) enum TreeCommand {
     ReturnNonces(Vec<ChildNonce>),
     /// Drops the partial signatures that this coordinator keeps for a reservation.
     RemoveReplies(Arc<Tree>, Arc<ReservationRecord>),
-    /// Asks the holders of a reserved nonce whether a part is lost, and waits for those that are absent.
-    /// [`Event::Checked`] follows by `deadline`.
-    Check {
+    /// Finds the parts of a reserved nonce, which groups rebuild if necessary. For a session it waits for absent
+    /// holders. [`Event::Fetched`] follows by `deadline`.
+    Fetch {
         tree: Arc<Tree>,
+        nonce_id: Arc<str>,
         record: Arc<ReservationRecord>,
         deadline: Instant,
         is_for_session: bool,

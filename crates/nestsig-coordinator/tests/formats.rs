@@ -149,7 +149,16 @@ fn parent_records_match_their_snapshots() {
         }
     }
     assert_link_record(ParentRecord::Trace { header }, &format!("0e {header_hex}"));
-    assert_link_record(ParentRecord::Check { header, nonce_id }, &format!("0c {header_hex} bb*16"));
+    let fetch = nestsig_wire::FetchRequest {
+        header,
+        reservation_id: [0xbb; 16],
+        awaits_holders: true,
+        label: Some([0x11, 0x11][..].into()),
+    };
+    assert_link_record(
+        ParentRecord::Fetch(fetch),
+        &format!("0f {header_hex} bb*16 01 00000002 11*2"),
+    );
 }
 
 #[test]

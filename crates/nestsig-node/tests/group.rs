@@ -456,14 +456,16 @@ fn connection_to_a_paused_replica_does_not_end_its_silence() {
 }
 
 #[test]
-fn check_without_a_request_gets_no_failure() {
+fn fetch_from_a_disconnected_child_gets_no_failure() {
     let mut fixture = Fixture::start_group();
     let (header, forwarded) = fixture.start_reservation();
     fixture.finish_reservation(forwarded);
-    let Some(ChildRecord::Nonce { nonce_id, .. }) = fixture.sent_to_parent.pop() else {
-        panic!("expected a nonce")
-    };
-    fixture.send_parent_records(vec![ParentRecord::Check { header, nonce_id }]);
+    fixture.send_parent_records(vec![ParentRecord::Fetch(nestsig_wire::FetchRequest {
+        header,
+        reservation_id: header.attempt_id,
+        awaits_holders: true,
+        label: None,
+    })]);
     fixture.deliver_event(Event::OutboundClosed { peer: PEERS[0] });
     let expected =
         ChildRecord::NonceState { request_id: header.request_id, state: NonceState::Unknown };

@@ -34,15 +34,17 @@ impl Capabilities {
     pub const ROOT_POINTS: Self = Self(1 << 34);
     /// The ID of each reserved nonce [names the replica](crate::reservation_id::has_replica_tag).
     pub const REPLICA_TAGS: Self = Self(1 << 33);
-    /// [`ParentRecord::Check`](crate::ParentRecord::Check) and `Trace`.
-    pub const CHECKS: Self = Self(1 << 35);
+    /// [`ParentRecord::Trace`](crate::ParentRecord::Trace). A parent of 21bc6881 would also send the record types 12 and 13,
+    /// so this version does not announce it.
+    pub const TRACES: Self = Self(1 << 35);
     /// Nonce paths in [`PathEncoding::Compact`](nestsig_musig::PathEncoding::Compact).
     pub const COMPACT_PATHS: Self = Self(1 << 40);
     /// Sign records that omit what they share with the previous one in their frame.
     pub const SIGN_DELTAS: Self = Self(1 << 41);
-    /// A signing request binds a reserved nonce instead of consuming it, and may be repeated. This includes the
-    /// records of [`Self::CHECKS`], with which a parent of 21bc6881 would also send record type 13.
+    /// A signing request binds a reserved nonce instead of consuming it, and may be repeated.
     pub const BINDING: Self = Self(1 << 37);
+    /// [`ParentRecord::Fetch`](crate::ParentRecord::Fetch) and `Trace`.
+    pub const FETCH: Self = Self(1 << 38);
     /// [`ParentRecord::Reserve`](crate::ParentRecord::Reserve) and `List`.
     pub const LISTS: Self = Self(1 << 39);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
@@ -56,6 +58,7 @@ impl Capabilities {
             | Self::ROOT_POINTS.0
             | Self::REPLICA_TAGS.0
             | Self::LISTS.0
+            | Self::FETCH.0
             | Self::BINDING.0,
     );
 

@@ -17,11 +17,11 @@ pub enum ChildRecord {
     Nonce { request_id: u64, nonce_id: NonceId, nonce: [u8; 128], digest: [u8; 32] },
     /// Answers a signing request.
     PartialSignature { request_id: u64, signature: [u8; 32] },
-    /// Answers a query, or a check of a nonce that can sign.
+    /// Answers a query, or a fetch that has neither found its nonce nor a loss.
     NonceState { request_id: u64, state: NonceState },
-    /// Answers a commit or signing request that did not succeed, or a check of a nonce that cannot sign now.
+    /// Answers a commit or signing request that did not succeed, or a trace.
     Failure { request_id: u64, failure: Failure },
-    /// Answers a check of a nonce that can never sign. `report` names the node that lacks its part.
+    /// Answers a fetch of a nonce that the child lacks and cannot rebuild. `report` names the node that lacks its part.
     Loss { request_id: u64, report: Report },
     /// Answers a `List`.
     Page { request_id: u64, page: Page },

@@ -38,8 +38,8 @@ pub enum ParentRecord {
     Sign(SignRequest),
     /// Asks whether a reserved nonce can still sign.
     Query { request_id: u64, timeout: Duration, nonce_id: NonceId },
-    /// Like `Query`, but asks for a report if the nonce is lost.
-    Check { header: RequestHeader, nonce_id: NonceId },
+    /// Asks again for the reply to the `Commit` of a reserved nonce, and creates none.
+    Fetch(FetchRequest),
     /// Asks for a report of the node that delays the signing request with the
     /// [attempt prefix](crate::progress::AttemptPrefix) of `header`. If none is in progress, the answer is `Live`.
     Trace { header: RequestHeader },
@@ -64,6 +64,19 @@ pub struct RequestHeader {
     pub attempt_id: AttemptId,
     /// Selects the child's enrollment.
     pub tree_key: KeyBytes,
+}
+
+/// Asks for a reserved nonce under an ID that is valid at the receiver, or for a report of its loss.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FetchRequest {
+    /// Its attempt ID only binds the report.
+    pub header: RequestHeader,
+    /// The attempt ID of the `Commit`.
+    pub reservation_id: AttemptId,
+    /// Whether a group may use the whole timeout to wait for a child that is silent or disconnected.
+    pub awaits_holders: bool,
+    /// A group lists the entry that it rebuilds with this label, which is never empty.
+    pub label: Option<Label>,
 }
 
 /// Round 2 for one attempt.
@@ -117,8 +130,8 @@ const CANCEL: u8 = 7;
 const REPEAT: u8 = 8;
 const SIGN_WITH_HINT: u8 = 10;
 const SIGN_WITH_ROOT_POINT: u8 = 11;
-const CHECK: u8 = 12;
 const TRACE: u8 = 14;
+const FETCH: u8 = 15;
 const RESERVE: u8 = 16;
 const LIST: u8 = 17;
 const SIGN_DELTA: u8 = 20;
@@ -185,10 +198,12 @@ impl Record for ParentRecord {
                 timeout.encode(buffer);
                 buffer.put_slice(nonce_id);
             }
-            Self::Check { header, nonce_id } => {
-                buffer.put_u8(CHECK);
+            Self::Fetch(FetchRequest { header, reservation_id, awaits_holders, label }) => {
+                buffer.put_u8(FETCH);
                 header.encode(buffer);
-                buffer.put_slice(nonce_id);
+                buffer.put_slice(reservation_id);
+                buffer.put_u8(u8::from(*awaits_holders));
+                put_bytes(buffer, label.as_deref().unwrap_or_default());
             }
             Self::Trace { header } => {
                 buffer.put_u8(TRACE);
@@ -268,9 +283,12 @@ impl Record for ParentRecord {
                 timeout: Record::decode(reader)?,
                 nonce_id: reader.read_array()?,
             },
-            CHECK => {
-                Self::Check { header: Record::decode(reader)?, nonce_id: reader.read_array()? }
-            }
+            FETCH => Self::Fetch(FetchRequest {
+                header: Record::decode(reader)?,
+                reservation_id: reader.read_array()?,
+                awaits_holders: reader.read_bool("awaits_holders")?,
+                label: Some(read_label(reader)?).filter(|label| !label.is_empty()),
+            }),
             TRACE => Self::Trace { header: Record::decode(reader)? },
             CANCEL => Self::Cancel { attempt_id: reader.read_array()? },
             RELEASE => Self::Release { nonce_id: reader.read_array()? },

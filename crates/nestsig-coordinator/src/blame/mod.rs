@@ -107,7 +107,7 @@ pub(crate) type RoundWait = (Instant, ChildId);
 
 /// What a repeat knows about the run of its session that it waits for.
 pub(crate) struct LeaderState {
-    /// Its oldest attempt or check.
+    /// Its oldest attempt or fetch.
     pub(crate) wait: Option<RoundWait>,
     /// What its failed attempts with a reserved nonce have found.
     pub(crate) shared_culprit: Option<Culprit>,

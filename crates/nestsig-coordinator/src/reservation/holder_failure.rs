@@ -1,4 +1,4 @@
-//! Turns the failed attempt or check of a reserved nonce into its result.
+//! Turns the failed attempt or fetch of a reserved nonce into its result.
 //!
 //! The evidence concerns only the replicas that hold this nonce, so no other call shares its verdict.
 
@@ -11,7 +11,7 @@ use nestsig_wire::report::{AuditSecretKey, Reason};
 use nestsig_wire::{AttemptId, Report};
 
 use crate::blame::{Blame, Inquiry, Suspicion};
-use crate::task::Event;
+use crate::task::{Event, FetchResult};
 
 /// A holder lacks its part of a reserved nonce.
 pub(crate) struct Loss {
@@ -22,7 +22,7 @@ pub(crate) struct Loss {
 
 pub(crate) struct HolderFailure {
     pub(crate) inquiry: Inquiry,
-    /// Whether it is a check's answer that a part is gone, or else the fault of an attempt.
+    /// Whether it is a fetch's answer that a part is gone, or else the fault of an attempt.
     pub(crate) is_loss: bool,
 }
 
@@ -51,16 +51,18 @@ impl HolderFailure {
         replicas: &ReplicaSet,
     ) -> Event {
         if self.is_loss {
-            return Event::Checked(suspicion.map(|Suspicion { culprit, child_id, .. }| Loss {
-                culprit,
-                is_provisional: replicas.has_peers() && replicas.consumes_reserved_nonces(child_id),
-            }));
+            let Some(Suspicion { culprit, child_id, .. }) = suspicion else {
+                return Event::Fetched(FetchResult::Unknown);
+            };
+            let is_provisional =
+                replicas.has_peers() && replicas.consumes_reserved_nonces(child_id);
+            return Event::Fetched(FetchResult::Lost(Loss { culprit, is_provisional }));
         }
         let Some(Suspicion { culprit, is_verdict, child_id, .. }) = suspicion else {
             return Event::Unsigned(Blame::Awaited(None));
         };
         let is_late = match culprit.reason {
-            // Only a check tells a lost part from a link that has closed.
+            // Only a fetch tells a lost part from a link that has closed.
             CulpritReason::Reported(Reason::NonceLost) => true,
             // The silence may have ended before the call.
             CulpritReason::Reported(Reason::Timeout) => {

@@ -1,4 +1,4 @@
-//! Queries and checks of reserved nonces, while they wait for their turn on the children's links.
+//! Queries and fetches of reserved nonces, while they wait for their turn on the children's links.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,14 +6,15 @@ use std::time::Instant;
 
 use nestsig_node::control::admission::{Blocker, FlowKey, Stage, Stages, Waiter};
 use nestsig_node::control::shares::Shares;
+use nestsig_node::fanout::FetchTarget;
 use nestsig_records::call::TaskId;
 use nestsig_records::records::ReservationRecord;
 use nestsig_wire::{AttemptId, NonceState};
 
-use crate::task::Event;
+use crate::task::{Event, FetchResult};
 use crate::trees::Tree;
 
-/// The [`FlowKey::kind`] of queries. The checks of sessions have the next one, so that no scan delays a session.
+/// The [`FlowKey::kind`] of queries. The fetches of sessions have the next one, so that no scan delays a session.
 const FLOW_KIND: u8 = 3;
 
 pub(crate) struct Query {
@@ -27,11 +28,8 @@ pub(crate) struct Query {
 
 pub(crate) enum QueryKind {
     State,
-    /// `attempt_id` binds its reports.
-    Check {
-        attempt_id: AttemptId,
-        is_for_session: bool,
-    },
+    /// The attempt ID binds its reports.
+    Fetch(AttemptId, FetchTarget),
 }
 
 impl Query {
@@ -39,7 +37,7 @@ impl Query {
     pub(crate) fn create_unanswered_event(&self) -> (TaskId, Event) {
         let event = match self.kind {
             QueryKind::State => Event::Queried(NonceState::Unknown),
-            QueryKind::Check { .. } => Event::Checked(None),
+            QueryKind::Fetch(..) => Event::Fetched(FetchResult::Unknown),
         };
         (self.id, event)
     }
@@ -51,7 +49,10 @@ impl Waiter for Query {
             client: self.record.owner.clone(),
             tree_id: self.tree.id,
             kind: FLOW_KIND
-                + u8::from(matches!(self.kind, QueryKind::Check { is_for_session: true, .. })),
+                + u8::from(matches!(
+                    self.kind,
+                    QueryKind::Fetch(_, FetchTarget { awaits_holders: true, .. })
+                )),
         }
     }
 

@@ -20,7 +20,7 @@ use super::holder_failure::Loss;
 use super::{report_deletion, restore_reservation};
 use crate::access::{authorize_release, authorize_reservation};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
-use crate::task::{Command, Commands, Counter, Event, Step, Task, TreeCommand};
+use crate::task::{Command, Commands, Counter, Event, FetchResult, Step, Task, TreeCommand};
 use crate::trees::{Tree, Trees};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,8 +33,8 @@ enum State {
     Querying,
     /// It follows the holders' answer, since they lose their parts to a cancellation only after the ending is recorded.
     Reading(NonceState, ConsumptionAccess),
-    /// A check confirms the loss that the query has found, and names the responsible node.
-    Checking,
+    /// The query has missed a part. A fetch finds it elsewhere, or names the node that has lost it.
+    Fetching,
     /// It gives a peer coordinator time to record the signature that explains this loss.
     AwaitingPeer(Consumption),
     /// Records a release or a loss, unless the reservation has already ended.
@@ -81,11 +81,16 @@ impl Task for ReservationCall {
                 self.read_consumption(nonce_state, &record, commands);
                 return Ok(None);
             }
-            (State::Checking, Event::Checked(None)) => {
-                self.read_consumption(NonceState::Unknown, &record, commands);
-                return Ok(None);
+            (State::Fetching, Event::Fetched(FetchResult::Found(_))) => {
+                return create_answer(ReservationState::Live);
             }
-            (State::Checking, Event::Checked(Some(Loss { culprit, is_provisional }))) => {
+            (State::Fetching, Event::Fetched(FetchResult::Unknown)) => {
+                return create_answer(ReservationState::Unknown);
+            }
+            (
+                State::Fetching,
+                Event::Fetched(FetchResult::Lost(Loss { culprit, is_provisional })),
+            ) => {
                 let delay = (self.origin.round_deadline - now) / 2 * u32::from(is_provisional);
                 commands.push(Command::SetTimer(now + delay));
                 self.state = State::AwaitingPeer(Consumption::from_lost_path(&culprit.path));
@@ -145,13 +150,14 @@ impl Task for ReservationCall {
             (Some(Resolution::Open), NonceState::Live, _) => {
                 return create_answer(ReservationState::Live);
             }
-            (Some(Resolution::Open), NonceState::Lost, Some(tree)) => {
+            (Some(Resolution::Open), _, Some(tree)) => {
                 let deadline = now + (self.origin.round_deadline - now) / 2;
-                let record = record.clone();
+                let (nonce_id, record) = (self.nonce_id.clone(), record.clone());
                 commands.push(
-                    TreeCommand::Check { tree, record, deadline, is_for_session: false }.into(),
+                    TreeCommand::Fetch { tree, nonce_id, record, deadline, is_for_session: false }
+                        .into(),
                 );
-                self.state = State::Checking;
+                self.state = State::Fetching;
             }
             (Some(Resolution::Open), ..) => return create_answer(ReservationState::Unknown),
         }

@@ -8,7 +8,7 @@ use nestsig_node::ConfigError;
 use nestsig_node::control::admission::{Admission, Blocker, Removal, Stage, Stages, Waiter};
 use nestsig_node::control::hedging::{HedgeRequest, Hedging, HedgingPolicy, Load};
 use nestsig_node::control::margins::{MIN_BLAME_TIMEOUT, MIN_RETRY_TIMEOUT, compute_tree_timeout};
-use nestsig_node::fanout::ChildId;
+use nestsig_node::fanout::{ChildId, FetchTarget};
 use nestsig_records::call::{
     CallError, ChildStatus, Culprit, CulpritReason, DEFAULT_TIMEOUT, ErrorCode, ReplicaStatus,
     TaskId,
@@ -44,8 +44,8 @@ const MAX_PROMPT_FLOW_COUNT: usize = 64;
 const MAX_HEDGED_LATENCY: Duration = Duration::from_millis(150);
 /// A reservation with less time than this uses all of it for one round.
 const MIN_SPLIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Checks share an attempt ID for this long, so that equal losses share their sealed reports.
-const CHECK_ID_LIFETIME: Duration = Duration::from_secs(1);
+/// Fetches share an attempt ID for this long, so that equal losses share their sealed reports.
+const FETCH_ID_LIFETIME: Duration = Duration::from_secs(1);
 /// Stands for a probe where a task's ID is expected. No task has it.
 const PROBE_ID: TaskId = 0;
 /// The same for a sample of the retryable failures.
@@ -70,7 +70,7 @@ pub(crate) struct Dispatcher {
     probes: Probes,
     pub(crate) stall_traces: StallTraces,
     /// With its expiry.
-    check_id: Option<(AttemptId, Instant)>,
+    fetch_id: Option<(AttemptId, Instant)>,
     sweep_at: Option<Instant>,
     attempt_key: AttemptKey,
     /// `None` until the store's settings are known.
@@ -98,7 +98,7 @@ impl Dispatcher {
             blockers: BlockerHistory::default(),
             probes: Probes::default(),
             stall_traces: StallTraces::default(),
-            check_id: None,
+            fetch_id: None,
             sweep_at: None,
             attempt_key: AttemptKey::new(audit_key),
             label_key: None,
@@ -138,9 +138,12 @@ impl Dispatcher {
                 let purpose = Purpose::Attempt(attempt, nonces);
                 self.rounds.submit_round(now, Round::new(id, purpose, tree, attempt_id, deadline));
             }
-            TreeCommand::Check { tree, record, deadline, is_for_session } => {
-                let kind =
-                    QueryKind::Check { attempt_id: self.renew_check_id(now), is_for_session };
+            TreeCommand::Fetch { tree, nonce_id, record, deadline, is_for_session } => {
+                let reservation_id = record.attempt_id;
+                let label =
+                    self.label_key.as_ref().map(|key| key.seal_label(&reservation_id, &nonce_id));
+                let target = FetchTarget { reservation_id, label, awaits_holders: is_for_session };
+                let kind = QueryKind::Fetch(self.renew_fetch_id(now), target);
                 self.submit_query(now, Query { id, tree, record, queued_at: now, deadline, kind })
             }
             TreeCommand::RemoveReplies(tree, record) => {
@@ -585,10 +588,10 @@ impl Dispatcher {
         }
     }
 
-    fn renew_check_id(&mut self, now: Instant) -> AttemptId {
-        let current = self.check_id.filter(|(_, expires_at)| now < *expires_at);
-        let current = current.unwrap_or_else(|| (self.draw_attempt_id(), now + CHECK_ID_LIFETIME));
-        self.check_id.insert(current).0
+    fn renew_fetch_id(&mut self, now: Instant) -> AttemptId {
+        let current = self.fetch_id.filter(|(_, expires_at)| now < *expires_at);
+        let current = current.unwrap_or_else(|| (self.draw_attempt_id(), now + FETCH_ID_LIFETIME));
+        self.fetch_id.insert(current).0
     }
 
     fn submit_query(&mut self, now: Instant, query: Query) {

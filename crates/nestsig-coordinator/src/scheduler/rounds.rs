@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use nestsig_node::control::TreeId;
 use nestsig_node::control::admission::{Stage, Waiter};
 use nestsig_node::control::retries::RetryBudgets;
-use nestsig_node::fanout::{ChildId, ChildNonce, Fanout, Fault, Outcome, RoundHeader};
+use nestsig_node::fanout::{ChildId, ChildNonce, Fanout, Fault, KnownParts, Outcome, RoundHeader};
 use nestsig_records::call::TaskId;
 use nestsig_wire::AttemptId;
 use nestsig_wire::listing::Label;
@@ -22,7 +22,7 @@ use crate::reservation::commitment::{Commitment, HeldCommitments, create_parts, 
 use crate::reservation::holder_failure::HolderFailure;
 use crate::reservation::queries::{Query, QueryKind};
 use crate::session::attempt::{Attempt, SessionRequest};
-use crate::task::Event;
+use crate::task::{Event, FetchResult};
 use crate::trees::Tree;
 
 /// A round waits for a batch for at most this part of its time.
@@ -37,7 +37,7 @@ pub(crate) enum Purpose {
         label: Option<Label>,
     },
     Query,
-    Check,
+    Fetch,
     Trace,
     Probe(ChildId),
 }
@@ -80,7 +80,7 @@ pub(crate) struct Rounds {
     pub(crate) failure_samples: Vec<(Arc<Tree>, Box<Evidence>)>,
     /// The trees of which one such report is being opened.
     pub(crate) sampled_trees: FxHashSet<TreeId>,
-    /// The attempts and checks of reserved nonces that await the job that opens their reports.
+    /// The attempts and fetches of reserved nonces that await the job that opens their reports.
     pub(crate) holder_failures: Vec<(TaskId, HolderFailure)>,
     /// The traces that have found a delay, and await the job that opens their reports.
     pub(crate) finished_traces: Vec<(TaskId, Inquiry)>,
@@ -152,9 +152,9 @@ impl Rounds {
                 let round = create_round(Purpose::Query, record.attempt_id);
                 self.fanout.start_query(now, deadline, &nonces, round)
             }
-            QueryKind::Check { attempt_id, .. } => {
-                let round = create_round(Purpose::Check, attempt_id);
-                self.fanout.start_check(now, round.header, &nonces, round)
+            QueryKind::Fetch(attempt_id, target) => {
+                let round = create_round(Purpose::Fetch, attempt_id);
+                self.fanout.start_fetch(now, round.header, target, KnownParts::All(&nonces), round)
             }
         }
     }
@@ -184,10 +184,10 @@ impl Rounds {
         true
     }
 
-    /// Lists the unfinished attempts and checks.
+    /// Lists the unfinished attempts and fetches.
     pub(crate) fn list_waits(&self) -> Vec<(TaskId, RoundWait)> {
         (self.fanout.list_awaited_children())
-            .filter(|(round, _)| matches!(round.purpose, Purpose::Attempt(..) | Purpose::Check))
+            .filter(|(round, _)| matches!(round.purpose, Purpose::Attempt(..) | Purpose::Fetch))
             .map(|(round, child_id)| (round.id, (round.started_at, child_id)))
             .collect()
     }
@@ -219,8 +219,12 @@ impl Rounds {
                     self.score_attempt(&attempt, false);
                     self.events.push_back((id, Event::Answered(attempt, signed)));
                 }
-                (Outcome::Queried(_), Purpose::Check) => {
-                    self.events.push_back((id, Event::Checked(None)))
+                (Outcome::Fetched(nonces), _) => {
+                    let parts = create_parts(self.fanout.replicas(), &nonces);
+                    self.events.push_back((id, Event::Fetched(FetchResult::Found(parts))))
+                }
+                (Outcome::Queried(_), Purpose::Fetch) => {
+                    self.events.push_back((id, Event::Fetched(FetchResult::Unknown)))
                 }
                 (Outcome::Queried(_), Purpose::Trace) => {}
                 (Outcome::Queried(state), _) => self.events.push_back((id, Event::Queried(state))),
@@ -321,8 +325,7 @@ impl Rounds {
             &Purpose::Probe(child_id) => {
                 return self.finished_probes.push((child_id, tree, Some(evidence)));
             }
-            Purpose::Check if !is_loss => return self.events.push_back((id, Event::Checked(None))),
-            Purpose::Check | Purpose::Trace => {
+            Purpose::Fetch | Purpose::Trace => {
                 let inquiry = Inquiry {
                     tree,
                     opened_at: started_at,

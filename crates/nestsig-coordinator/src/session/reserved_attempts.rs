@@ -3,8 +3,8 @@
 //! Its first signing request binds the nonce at each holder, which keeps the nonce after a refusal and the reply after
 //! signing. Any run on any coordinator may therefore send that request again, and none waits for another.
 //!
-//! 1. After a failed attempt, it reads whether another call has ended the reservation. A check then finds out whether a
-//!    part is lost, and waits for a silent or disconnected holder without a slot. Then the attempt is repeated.
+//! 1. After a failed attempt, it reads whether another call has ended the reservation. A fetch then finds the present
+//!    holders or a loss, and waits for a silent or disconnected holder without a slot. Then the attempt is repeated.
 //! 2. A verified result [claims](crate::reservation::consumption) the nonce, and is recorded only if that succeeds.
 //! 3. A verdict fails only the session. The same request can still sign under another ID.
 //! 4. The holders' entries are cancelled only after the session is recorded.
@@ -25,11 +25,12 @@ use crate::reservation::consumption::{ConsumptionAccess, Resolution};
 use crate::reservation::holder_failure::Loss;
 use crate::reservation::reservation_state::finish_reservation;
 use crate::task::{
-    Command, Commands, Counter, Demand, Denial, Event, Need, Step, TreeCommand, compute_retry_delay,
+    Command, Commands, Counter, Demand, Denial, Event, FetchResult, Need, Step, TreeCommand,
+    compute_retry_delay,
 };
 use crate::validation::require_valid;
 
-/// A check leaves at least this part of the tree's time to the attempt that follows it.
+/// A fetch leaves at least this part of the tree's time to the attempt that follows it.
 const LAST_ATTEMPT_DIVISOR: u32 = 8;
 /// The interval at which it reads whether another run has recorded the session.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,7 +39,7 @@ enum State {
     /// It waits for a slot, a job or the attempt's round.
     Signing,
     /// The next attempt starts no earlier than this.
-    Checking(Instant),
+    Fetching(Instant),
     BackingOff,
     /// It gives another run until the deadline to record the signature that explains this loss.
     AwaitingPeer(Culprit),
@@ -52,7 +53,7 @@ enum Finding {
     Lost(Culprit),
     /// Like `Lost`, unless another run records a signature first.
     SuspectedLoss(Culprit),
-    /// A check with this deadline follows.
+    /// A fetch with this deadline follows.
     Retryable(Instant),
     Unsigned(Blame),
 }
@@ -122,7 +123,10 @@ impl ReservedAttempts {
     ) -> Step<SessionOutcome> {
         match (std::mem::replace(&mut self.state, State::Signing), event) {
             (State::Signing, event) => self.run_attempt(now, event, commands)?,
-            (State::Checking(_), Event::Checked(Some(Loss { culprit, is_provisional }))) => {
+            (
+                State::Fetching(_),
+                Event::Fetched(FetchResult::Lost(Loss { culprit, is_provisional })),
+            ) => {
                 let create_finding =
                     if is_provisional { Finding::SuspectedLoss } else { Finding::Lost };
                 self.resolve_finding(create_finding(culprit), commands)
@@ -132,7 +136,10 @@ impl ReservedAttempts {
                 let create_finding = if has_time { Finding::SuspectedLoss } else { Finding::Lost };
                 self.resolve_finding(create_finding(culprit), commands)
             }
-            (State::Checking(retry_at), Event::Checked(None)) => {
+            (State::Fetching(retry_at), Event::Fetched(result)) => {
+                if let FetchResult::Found(parts) = result {
+                    Arc::make_mut(&mut self.reservation).parts = parts;
+                }
                 commands.push(Command::SetTimer(retry_at));
                 self.state = State::BackingOff;
             }
@@ -328,10 +335,17 @@ impl ReservedAttempts {
             Finding::Retryable(deadline) => {
                 let (tree, record) = (self.request.tree.clone(), self.reservation.clone());
                 commands.push(
-                    TreeCommand::Check { tree, record, deadline, is_for_session: true }.into(),
+                    TreeCommand::Fetch {
+                        tree,
+                        nonce_id: self.nonce_id.clone(),
+                        record,
+                        deadline,
+                        is_for_session: true,
+                    }
+                    .into(),
                 );
                 self.state =
-                    State::Checking(deadline.min(now + compute_retry_delay(self.failure_count)));
+                    State::Fetching(deadline.min(now + compute_retry_delay(self.failure_count)));
                 return Ok(None);
             }
             // An empty path would name the counterparty.

@@ -1,9 +1,8 @@
 //! Finds the replica that holds a reserved nonce, although addresses change while the nonce lives.
 //!
-//! Every replica but the issuer answers that the nonce is lost. Another one is therefore asked only on
-//! evidence that the issuer is gone: a new process of the issuer's installation answers at its address, or
-//! neither this node nor a peer coordinator has an address at which it could be. Replicas without replica
-//! tags are all asked, and the one that has the nonce gets its signing request.
+//! A signer's other replicas answer that the nonce is lost. That counts only on evidence that the issuer is gone: a
+//! new process of the issuer's installation answers at its address, or neither this node nor a peer coordinator has
+//! an address at which it could be. Each replica without replica tags may be the issuer.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -12,8 +11,7 @@ use nestsig_wire::machine::PeerId;
 use nestsig_wire::reservation_id::{
     InstallationId, ReplicaTag, get_installation_id, get_issuer_tag, get_replica_tag,
 };
-use nestsig_wire::{Capabilities, NonceId, ReplicaId};
-use rustc_hash::FxHashMap;
+use nestsig_wire::{Capabilities, ReplicaId};
 
 use super::blame::{blame_silent_holder, explain_closed_link};
 use super::nonce::ChildNonce;
@@ -24,8 +22,6 @@ use crate::control::ChildId;
 
 /// The processes that are remembered for one address.
 const MAX_TAG_COUNT: usize = 16;
-/// The latest search results that are kept. Each must last from a check to the signing request that follows it.
-const MIN_SEARCH_RESULT_COUNT: usize = 1 << 17;
 
 /// The processes with replica tags that have answered at one address, latest first. It outlasts the links.
 #[derive(Debug, Default)]
@@ -92,17 +88,13 @@ impl Replica {
     }
 }
 
-/// The replicas that must be asked for a nonce whose issuer no tag identifies.
-pub(super) struct HolderSearch {
-    pub(super) nonce_id: NonceId,
-    pub(super) candidates: Vec<PeerId>,
-    /// Whether the peer coordinators know no further candidate.
+/// The replicas whose answers decide whether a reserved nonce is lost.
+pub(super) struct Holders {
+    /// The most likely one is first.
+    pub(super) peers: Vec<PeerId>,
+    /// Whether the peer coordinators know no further one.
     pub(super) is_exhaustive: bool,
 }
-
-/// The holders that recent searches have found, in two generations with the newer one first.
-#[derive(Default)]
-pub(super) struct SearchResults([FxHashMap<(ChildId, NonceId), PeerId>; 2]);
 
 /// What is known about a replica as the holder of one nonce, from the weakest candidate to the strongest.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -146,78 +138,56 @@ impl ReplicaSet {
         if nonce.generation.is_some() {
             return nonce.peer;
         }
-        let expected_peer = self.get_search_result(nonce).unwrap_or(nonce.peer);
         let rank_peer = |peer: &PeerId| {
-            (
-                self.assess_candidate(*peer, nonce),
-                *peer == expected_peer,
-                self[*peer].is_connected(),
-            )
+            (self.assess_candidate(*peer, nonce), *peer == nonce.peer, self[*peer].is_connected())
         };
         self.get_child(nonce.peer).peers.iter().copied().max_by_key(rank_peer).unwrap_or(nonce.peer)
     }
 
-    /// Returns the search for the reserved `nonce`, if a connected replica without replica tags may hold it.
-    pub(super) fn plan_search(&self, nonce: &ChildNonce) -> Option<HolderSearch> {
-        let child_id = self[nonce.peer].child;
-        let peers = self.get_peers(child_id).iter().copied();
-        let candidacies = peers.map(|peer| (peer, self.assess_candidate(peer, nonce)));
-        if candidacies.clone().any(|(_, candidacy)| candidacy > Candidacy::Unidentified) {
-            return None;
+    pub(super) fn list_holders(&self, nonce: &ChildNonce) -> Holders {
+        let (likely_peer, child_id) = (self.find_holder(nonce), self[nonce.peer].child);
+        let mut peers = vec![likely_peer];
+        if self.assess_candidate(likely_peer, nonce) > Candidacy::Unidentified {
+            return Holders { peers, is_exhaustive: true };
         }
-        let candidates = Vec::from_iter(candidacies.filter_map(|(peer, candidacy)| {
-            (candidacy == Candidacy::Unidentified).then_some(peer)
+        peers.extend(self.get_peers(child_id).iter().filter(|peer| {
+            **peer != likely_peer && self.assess_candidate(**peer, nonce) == Candidacy::Unidentified
         }));
-        candidates.iter().any(|peer| self[*peer].is_connected()).then(|| HolderSearch {
-            nonce_id: nonce.id,
-            candidates,
+        Holders {
+            peers,
             is_exhaustive: self.is_issuer_unknown_to_peers(child_id, get_issuer_tag(&nonce.id)),
-        })
-    }
-
-    /// Notes that a search has found `nonce_id` at `peer`.
-    pub(super) fn record_holder(&mut self, nonce_id: NonceId, peer: PeerId) {
-        let key = (self[peer].child, nonce_id);
-        let [newer, older] = &mut self.search_results.0;
-        if newer.len() >= MIN_SEARCH_RESULT_COUNT {
-            *older = std::mem::take(newer);
         }
-        newer.insert(key, peer);
     }
 
-    /// Returns whether `holder`, the result of [`Self::find_holder`], has an open link, and either may hold
-    /// the reserved `nonce` or can conclude that it is lost.
-    pub(super) fn can_answer_for(&self, holder: PeerId, nonce: &ChildNonce) -> bool {
-        self[holder].is_connected()
-            && (self.assess_candidate(holder, nonce) > Candidacy::OtherProcess
-                || self.is_issuer_unknown_to_peers(self[holder].child, get_issuer_tag(&nonce.id)))
+    /// Returns whether the answer of `peer` alone decides that it has lost the reserved `nonce`.
+    pub(super) fn is_only_holder(&self, peer: PeerId, nonce: &ChildNonce) -> bool {
+        self.assess_candidate(peer, nonce) > Candidacy::Unidentified || {
+            let Holders { peers, is_exhaustive } = self.list_holders(nonce);
+            is_exhaustive && peers == [peer]
+        }
     }
 
-    /// Fails unless the replica of the reserved `nonce` can be asked to sign. A silence is a verdict only if no other
-    /// replica may be the holder.
+    /// Fails unless the replica of the reserved `nonce` may know its ID, and can be asked to sign. A silence is a
+    /// verdict only if no other replica may be the holder.
     pub(super) fn check_holder(&self, nonce: &ChildNonce) -> Result<(), Fault> {
         let is_silent = |peer: &PeerId| self.is_silent(*peer);
-        if !is_silent(&nonce.peer) && self.can_answer_for(nonce.peer, nonce) {
-            return Ok(());
+        let may_know_id = matches!(
+            self.assess_candidate(nonce.peer, nonce),
+            Candidacy::Issuer | Candidacy::Unidentified
+        );
+        if may_know_id && self[nonce.peer].is_connected() && !is_silent(&nonce.peer) {
+            Ok(())
+        } else if self.list_holders(nonce).peers.iter().all(is_silent) {
+            Err(blame_silent_holder(self, nonce.peer))
+        } else {
+            Err(explain_closed_link(self, nonce.peer))
         }
-        let search = self.plan_search(nonce).filter(|_| self.get_search_result(nonce).is_none());
-        if is_silent(&nonce.peer)
-            && search.is_none_or(|search| search.candidates.iter().all(is_silent))
-        {
-            return Err(blame_silent_holder(self, nonce.peer));
-        }
-        Err(explain_closed_link(self, nonce.peer))
     }
 
     /// Returns whether a replica of `child_id` answers that a reserved nonce is lost once that has signed.
     pub fn consumes_reserved_nonces(&self, child_id: ChildId) -> bool {
         let mut replicas = self.get_peers(child_id).iter().map(|peer| &self[*peer]);
         replicas.any(|replica| replica.is_connected() && !replica.supports(Capabilities::BINDING))
-    }
-
-    fn get_search_result(&self, nonce: &ChildNonce) -> Option<PeerId> {
-        let key = (self[nonce.peer].child, nonce.id);
-        self.search_results.0.iter().find_map(|results| results.get(&key)).copied()
     }
 
     fn assess_candidate(&self, peer: PeerId, nonce: &ChildNonce) -> Candidacy {

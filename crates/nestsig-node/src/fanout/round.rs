@@ -107,7 +107,9 @@ pub enum Outcome {
     Signed(Signed),
     /// The worst state.
     Queried(NonceState),
-    /// A check has found that a part of its nonce is gone.
+    /// The parts of a reservation, each with the replica that has it now.
+    Fetched(Vec<ChildNonce>),
+    /// A fetch has found that a part of its nonce is gone.
     Lost(Fault),
     Failed(Fault),
 }

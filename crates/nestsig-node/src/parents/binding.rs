@@ -7,6 +7,7 @@
 
 use std::time::Instant;
 
+use nestsig_musig::Contribution;
 use nestsig_wire::ChildRecord;
 use nestsig_wire::report::Reason;
 
@@ -17,7 +18,15 @@ pub(super) struct Binding {
     /// See [`SigningContext::compute_digest`](nestsig_wire::SigningContext::compute_digest).
     request_digest: [u8; 32],
     bound_at: Instant,
+    /// It outlasts the secret nonce that it belongs to.
+    pub(super) contribution: Option<Contribution>,
     pub(super) signature: Option<[u8; 32]>,
+}
+
+impl Binding {
+    pub(super) fn get_signed_contribution(&self) -> Option<Contribution> {
+        self.signature.and(self.contribution)
+    }
 }
 
 impl<T> Parents<T> {
@@ -30,7 +39,12 @@ impl<T> Parents<T> {
     ) -> Result<(), Reason> {
         let binding = (self.reserved.get_mut(key).ok_or(Reason::NonceLost)?.binding)
             .get_or_insert_with(|| {
-                Box::new(Binding { request_digest, bound_at: now, signature: None })
+                Box::new(Binding {
+                    request_digest,
+                    bound_at: now,
+                    contribution: None,
+                    signature: None,
+                })
             });
         (binding.request_digest == request_digest).then_some(()).ok_or(Reason::Conflict)
     }
@@ -45,12 +59,22 @@ impl<T> Parents<T> {
         Some(self.reserved.get(&request.reservation?)?.binding.as_ref()?.bound_at)
     }
 
+    /// Keeps `contribution` for the fetches of the reserved nonce of `request`.
+    pub(crate) fn keep_contribution(&mut self, request: &Request, contribution: Contribution) {
+        self.get_binding_mut(request)
+            .into_iter()
+            .for_each(|binding| binding.contribution = Some(contribution));
+    }
+
     /// Keeps `signature` for the later requests with the reserved nonce of `request`, if it has one.
     pub(crate) fn keep_reply(&mut self, request: &Request, signature: [u8; 32]) {
-        let entry = request.reservation.and_then(|key| self.reserved.get_mut(&key));
-        if let Some(binding) = entry.and_then(|entry| entry.binding.as_mut()) {
-            binding.signature = Some(signature);
-        }
+        self.get_binding_mut(request)
+            .into_iter()
+            .for_each(|binding| binding.signature = Some(signature));
+    }
+
+    fn get_binding_mut(&mut self, request: &Request) -> Option<&mut Binding> {
+        self.reserved.get_mut(&request.reservation?)?.binding.as_deref_mut()
     }
 
     /// Returns what the node keeps for the reserved nonce of `request`, unless it has been released.

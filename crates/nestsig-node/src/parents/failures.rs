@@ -30,7 +30,7 @@ pub const MAX_QUEUED_REPORTS: usize = 8192;
 /// Further lost pooled nonces in a second get blank reports, which start their retries sooner.
 pub const MAX_LOSS_REPORT_RATE: NonZeroU32 = NonZeroU32::new(20).unwrap();
 
-/// The reports of losses that are kept for further checks.
+/// The reports of losses that are kept for further fetches.
 const MAX_SHARED_REPORTS: usize = 64;
 
 /// The request that a failure answers.
@@ -53,7 +53,7 @@ impl FailedRequest {
 pub(super) struct UnsealedFailure {
     request: FailedRequest,
     pub is_retryable: bool,
-    /// If it answers a check of a nonce that can never sign, the seed of its report.
+    /// If it answers a fetch of a nonce that can never sign, the seed of its report.
     loss_seed: Option<[u8; 32]>,
     finding: Finding,
     inner: Option<Report>,
@@ -134,7 +134,7 @@ impl<T> Parents<T> {
     }
 
     /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A trace gets a report of
-    /// `finding`, followed by the child's report `inner`. A check gets it only for a loss, since a signer has no
+    /// `finding`, followed by the child's report `inner`. A fetch gets it only for a loss, since a signer has no
     /// other finding then (promise 5).
     pub(crate) fn fail_query(
         &mut self,

@@ -15,6 +15,7 @@ use nestsig_wire::listing::{
 use nestsig_wire::machine::LinkId;
 use nestsig_wire::{AttemptId, ChildRecord};
 
+use super::quota::Account;
 use super::{ParentItem, Parents, Request};
 use crate::token_bucket::TokenBucket;
 
@@ -27,8 +28,8 @@ const MAX_PENDING_LIST_COUNT: usize = 1024;
 /// What a `List` needs to know of a reservation.
 pub(super) struct LabelEntry {
     pub(super) label: Label,
-    /// The link on which it was issued.
-    pub(super) link: LinkId,
+    /// The link on which it was issued, unless a fetch has rebuilt it.
+    pub(super) link: Option<LinkId>,
 }
 
 /// The parent's index, the attempt ID and a number that distinguishes the nonces of one attempt.
@@ -38,7 +39,7 @@ type LabelKey = (u32, AttemptId, u32);
 pub(super) struct LabelIndex {
     entries: BTreeMap<LabelKey, LabelEntry>,
     /// Of the entries, by their link. No count is 0.
-    counts: BTreeMap<LinkId, usize>,
+    counts: BTreeMap<Option<LinkId>, usize>,
 }
 
 impl LabelIndex {
@@ -98,11 +99,20 @@ impl<T> Parents<T> {
         }
     }
 
-    /// Returns the label under which a group's children must keep their parts of the reservation of `request`.
-    pub(crate) fn create_child_label(&self, request: &Request) -> Option<Label> {
-        let suffix = compute_label_suffix(self.get_parent_name(request));
-        let label = [&request.label.as_ref()?[..], &suffix].concat();
+    /// Returns the label under which a group's children must keep their parts of a reservation of `account` with `label`.
+    pub(super) fn create_child_label(
+        &self,
+        account: Account,
+        label: Option<&Label>,
+    ) -> Option<Label> {
+        let suffix = compute_label_suffix(self.quotas.get_parent_name(account));
+        let label = [&label?[..], &suffix].concat();
         (label.len() <= MAX_LABEL_BYTES).then(|| label.into())
+    }
+
+    /// Like [`Self::create_child_label`], for the reservation that `request` creates.
+    pub(crate) fn create_commit_label(&self, request: &Request) -> Option<Label> {
+        self.create_child_label(request.account, request.label.as_ref())
     }
 
     /// Answers `listing`. A group adds its children's merged page.
@@ -154,7 +164,9 @@ impl<T> Parents<T> {
         let keys = (parent_index, first_id, 0)..=(parent_index, last_id, u32::MAX);
         let mut page = Page::create_empty(&request.range);
         let LabelIndex { entries, counts } = self.reserved.get_labels();
-        let is_omitted = |link: &LinkId| request.omits_open_links && self.links.contains_key(link);
+        let is_omitted = |link: &Option<LinkId>| {
+            request.omits_open_links && link.is_some_and(|link| self.links.contains_key(&link))
+        };
         if counts.keys().all(is_omitted) {
             return page;
         }

@@ -33,7 +33,7 @@ pub(super) struct SentReplies {
 }
 
 impl SentReplies {
-    /// Keeps the reply to a commit request, signing request or check, and evicts the one with the lowest request ID at the limit.
+    /// Keeps the reply to a commit request, signing request or fetch, and evicts the one with the lowest request ID at the limit.
     pub(super) fn insert(&mut self, deadline: Instant, record: &ChildRecord) {
         let (request_id, content) = match *record {
             ChildRecord::PartialSignature { request_id, signature } => {

@@ -107,6 +107,21 @@ impl<T> ReservedNonces<T> {
         self.remove(&(parent_index, nonce_id))
     }
 
+    /// Returns the first of `nonce_ids` that is reserved under `attempt_id`, for the parent and the tree of `account`.
+    pub(super) fn find_attempt(
+        &self,
+        account: Account,
+        nonce_ids: RangeInclusive<NonceId>,
+        attempt_id: &AttemptId,
+    ) -> Option<NonceId> {
+        let (nonce_id, _) =
+            self.indexes.get(account.parent_index)?.range(nonce_ids).find(|(_, index)| {
+                let entry = &self.values[**index as usize];
+                entry.attempt_id == *attempt_id && entry.account.share_index == account.share_index
+            })?;
+        Some(*nonce_id)
+    }
+
     /// Returns the index of the first parent with a nonce whose ID is in `nonce_ids`.
     pub(super) fn find_parent(&self, nonce_ids: RangeInclusive<NonceId>) -> Option<usize> {
         self.indexes.iter().position(|tree| tree.range(nonce_ids.clone()).next().is_some())

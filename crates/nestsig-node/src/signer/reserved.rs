@@ -1,4 +1,4 @@
-//! Signing requests and queries for reserved nonces.
+//! Signing requests, queries and fetches for reserved nonces.
 //!
 //! A task borrows its [`Payload`] from the nonce's entry. If it is refused or times out, it returns the unused
 //! nonce, or the signature that has replaced it. So only the end of the nonce's incarnation, or an invalid
@@ -50,6 +50,7 @@ impl Signer {
         joined.insert_request(key, task.incarnation_id, request);
         match payload {
             Payload::Nonce(nonce) => {
+                self.parents.keep_contribution(&task.request, *nonce.contribution());
                 let bound_at = self.parents.get_binding_time(&task.request).unwrap_or(now);
                 self.throttle.insert_task(bound_at, (task, nonce));
                 self.resume_throttled_tasks(now)
@@ -81,6 +82,24 @@ impl Signer {
             _ => NonceState::Live,
         };
         self.parents.send_nonce_state(now, query, state);
+    }
+
+    pub(super) fn handle_fetch(&mut self, now: Instant, query: Query) {
+        let contribution = match self.parents.get_queried_nonce(&query) {
+            Some(Payload::Nonce(nonce))
+                if self.witnesses.is_responsive(now, nonce.incarnation_id()) =>
+            {
+                Some(*nonce.contribution())
+            }
+            Some(Payload::Nonce(_)) => {
+                return self.parents.send_nonce_state(now, query, NonceState::Unknown);
+            }
+            _ => self.parents.get_bound_contribution(&query),
+        };
+        match contribution {
+            Some(contribution) => self.parents.send_fetched_nonce(now, query, &contribution),
+            None => self.parents.reject_query(now, query, Reason::NonceLost),
+        }
     }
 
     /// Returns what keeps a task with a nonce of `incarnation_id` from ending, other than time.

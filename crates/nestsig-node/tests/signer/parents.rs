@@ -307,7 +307,12 @@ fn losses_under_one_attempt_id_get_several_reports_as_at_a_group() {
     let mut network = Network::start();
     for byte in 1..=200 {
         let header = RequestHeader { attempt_id: [1; 16], ..network.create_header() };
-        network.send_records(&[ParentRecord::Check { header, nonce_id: [byte; 16] }]);
+        network.send_records(&[ParentRecord::Fetch(nestsig_wire::FetchRequest {
+            header,
+            reservation_id: [byte; 16],
+            awaits_holders: true,
+            label: None,
+        })]);
     }
     let reports = BTreeSet::from_iter(network.iter_records().filter_map(|record| match record {
         ChildRecord::Loss { report, .. } => Some(report),

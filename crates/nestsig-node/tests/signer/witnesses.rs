@@ -130,8 +130,20 @@ fn long_pause_of_the_only_witness_drops_requests_and_keeps_reserved_nonces() {
     assert_eq!((network.get_reply(request_id), network.signer.is_idle()), (None, true));
     network.advance_clock(Duration::from_hours(1));
     assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Unknown));
-    let header = network.create_header();
-    network.send_records(&[ParentRecord::Check { header, nonce_id: reserved.id }]);
+    let is_reserved_nonce = |record: &ChildRecord| match record {
+        ChildRecord::Nonce { request_id, nonce_id, .. } if *nonce_id == reserved.id => {
+            Some(*request_id)
+        }
+        _ => None,
+    };
+    let commit_id = network.iter_records().find_map(is_reserved_nonce).unwrap();
+    let (header, reservation_id) = (network.create_header(), u128::from(commit_id).to_be_bytes());
+    network.send_records(&[ParentRecord::Fetch(nestsig_wire::FetchRequest {
+        header,
+        reservation_id,
+        awaits_holders: true,
+        label: None,
+    })]);
     assert_eq!(network.get_reply(header.request_id), Some(Reply::State(NonceState::Unknown)));
     network.witnesses[0].is_paused = false;
     assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);

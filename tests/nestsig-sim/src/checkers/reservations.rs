@@ -151,7 +151,12 @@ impl Simulation {
         witnesses: &WitnessSet,
         lifetime: &Period,
     ) -> bool {
-        holders.iter().any(|id| self.has_stopped_by(*id, *lifetime.end()))
+        // A group rebuilds its part, unless a node lacks the capability for that.
+        let is_irreplaceable = |id: &&ProcessId| {
+            self.processes[**id].role == Role::Signer
+                || !self.cluster.spec.unannounced_nodes.is_empty()
+        };
+        holders.iter().filter(is_irreplaceable).any(|id| self.has_stopped_by(*id, *lifetime.end()))
             || holders.iter().any(|id| self.checkers.copies.has_detection(*id, lifetime))
             || self.checkers.faults.list_faults(lifetime).iter().any(|period| {
                 let holder = (holders.iter().map(|id| &self.processes[*id]))

@@ -93,7 +93,7 @@ impl ParentViews {
                     (header.request_id, "reservation")
                 }
                 ParentRecord::Sign(request) => (request.header.request_id, "sign"),
-                ParentRecord::Check { header, .. } => (header.request_id, "check"),
+                ParentRecord::Fetch(request) => (request.header.request_id, "fetch"),
                 ParentRecord::Trace { header } => (header.request_id, "trace"),
                 ParentRecord::Query { request_id, .. } => (request_id, "query"),
                 _ => continue,

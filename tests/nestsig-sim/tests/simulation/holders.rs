@@ -52,6 +52,11 @@ fn check_unknown_until_reload(simulation: &mut Simulation) {
     execute_on_replica(simulation, 1, &call).expect("the nonce is unused");
 }
 
+/// Describes a cluster in which `desk` is a signer, for which no sibling can answer.
+fn create_flat_spec() -> ClusterSpec {
+    ClusterSpec::new("signers = [\"a\", \"desk\"]\n[trees]\ncustody = [\"a\", \"desk\"]")
+}
+
 /// Describes a cluster whose peer statuses have no room for the tags of `desk`.
 fn create_wide_spec() -> ClusterSpec {
     let names = ["a", "b", "c", "d", "desk"];
@@ -65,7 +70,7 @@ fn create_untagged_spec() -> ClusterSpec {
 
 #[test]
 fn status_that_predates_a_new_replica_is_no_evidence_of_a_loss() {
-    for spec in [create_spec(), create_untagged_spec()] {
+    for spec in [create_flat_spec(), create_untagged_spec()] {
         let simulation = &mut start_simulation(spec.with_replicas(COORDINATOR, 3));
         reserve_nonce(simulation, "earlier");
         simulation.cut_link(COORDINATOR, 0, "desk");
@@ -83,7 +88,7 @@ fn status_that_predates_a_new_replica_is_no_evidence_of_a_loss() {
 
 #[test]
 fn coordinator_without_the_address_of_a_new_replica_finds_no_loss() {
-    check_unknown_until_reload(&mut reserve_at_new_replica(create_spec()));
+    check_unknown_until_reload(&mut reserve_at_new_replica(create_flat_spec()));
 }
 
 #[test]
@@ -98,7 +103,7 @@ fn truncated_peer_status_is_no_evidence_of_a_loss() {
 
 #[test]
 fn status_of_one_peer_is_no_evidence_while_that_of_another_is_due() {
-    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 3));
+    let simulation = &mut start_simulation(create_flat_spec().with_replicas(COORDINATOR, 3));
     // The simulator gives a paused coordinator no statuses, and omits its own.
     simulation.inject_fault(COORDINATOR, 1, Fault::Pause);
     add_replica_and_reserve(simulation);
@@ -112,7 +117,7 @@ fn status_of_one_peer_is_no_evidence_while_that_of_another_is_due() {
 
 #[test]
 fn expired_status_hides_no_holder_and_no_restart() {
-    let simulation = &mut reserve_at_new_replica(create_spec());
+    let simulation = &mut reserve_at_new_replica(create_flat_spec());
     execute_on_replica(simulation, 1, &create_reservation_call("m")).unwrap();
     simulation.inject_fault(COORDINATOR, 0, Fault::Crash);
     simulation.run_for(Duration::from_secs(12));
@@ -152,7 +157,7 @@ fn untagged_holder_signs_while_its_sibling_is_down() {
 #[test]
 fn restart_of_the_issuer_is_a_loss_while_its_sibling_is_down() {
     // The signer restarts with its sibling's entropy.
-    for name in ["desk", "region", "team", "team-1"] {
+    for name in ["desk-1", "team-1"] {
         let simulation = &mut start_simulation(create_spec().with_replicas(name, 2));
         simulation.inject_fault(name, 1, Fault::Crash);
         reserve_nonce(simulation, "n");
@@ -191,7 +196,7 @@ fn burst_of_queries_records_the_leaf_that_lost_each_nonce() {
 
 #[test]
 fn restart_of_the_issuer_and_every_coordinator_is_a_loss() {
-    let simulation = &mut start_simulation(create_spec().with_replicas(COORDINATOR, 2));
+    let simulation = &mut start_simulation(create_flat_spec().with_replicas(COORDINATOR, 2));
     reserve_nonce(simulation, "n");
     let processes = [("desk", 0), (COORDINATOR, 0), (COORDINATOR, 1)];
     processes

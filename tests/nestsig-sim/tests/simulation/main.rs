@@ -14,6 +14,7 @@ mod late_culprits;
 mod overload;
 mod pools;
 mod rate_limits;
+mod rebuilt_parts;
 mod reconciliation;
 mod records;
 mod recovery;

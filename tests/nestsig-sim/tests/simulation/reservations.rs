@@ -193,7 +193,7 @@ fn concurrent_repeats_on_two_coordinators_share_one_reserved_nonce() {
 
 #[test]
 fn restart_loses_reservations_visibly_and_leaves_no_orphans() {
-    for (name, path) in [("team-1", LEAF_PATH), ("region", "desk/region")] {
+    for (name, path) in [("team-1", LEAF_PATH), ("desk-1", "desk/desk-1")] {
         let simulation = &mut start_simulation(create_spec());
         let [_, queried] =
             ["signed", "queried"].map(|nonce_id| reserve_nonce(simulation, nonce_id));
@@ -301,9 +301,9 @@ fn fresh_session_is_completed_without_signers_and_then_erased() {
 }
 
 #[test]
-fn removed_replica_loses_only_unused_reservations() {
-    let simulation = &mut start_simulation(create_spec().with_replicas("desk", 2));
-    simulation.inject_fault("desk", 0, Fault::Crash);
+fn removed_replica_of_a_signer_loses_only_unused_reservations() {
+    let simulation = &mut start_simulation(create_spec().with_replicas("desk-1", 2));
+    simulation.inject_fault("desk-1", 0, Fault::Crash);
     let sign_with = |simulation: &mut Simulation, nonce_id| {
         let call = simulation.create_counterparty_call("custody", CHANNEL, Some(nonce_id));
         simulation.execute_call(Call::Sign(call))
@@ -313,7 +313,12 @@ fn removed_replica_loses_only_unused_reservations() {
     sign_with(simulation, "used").unwrap();
     simulation.reconfigure_cluster(|spec| *spec = create_spec());
     assert_eq!(sign_with(simulation, "used").unwrap_err().code, ErrorCode::Conflict);
-    assert_culprit(&sign_with(simulation, "unused"), ErrorCode::NonceLost, "desk", "nonce_lost");
+    assert_culprit(
+        &sign_with(simulation, "unused"),
+        ErrorCode::NonceLost,
+        "desk/desk-1",
+        "nonce_lost",
+    );
 }
 
 #[test]

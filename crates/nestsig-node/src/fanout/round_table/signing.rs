@@ -104,9 +104,6 @@ impl<T> RoundTable<T> {
         children: &mut Children,
     ) {
         let replicas = &children.replicas;
-        if !replicas.list_configured_peers().any(|peer| replicas.is_silent(peer)) {
-            return;
-        }
         let rounds = self.rounds.iter().filter(|(_, round)| round.is_reserved_signing());
         let mut failures = Vec::from_iter(rounds.filter_map(|(round_id, round)| {
             let peer = round.list_missing_peers().find(|peer| replicas.is_silent(*peer))?;

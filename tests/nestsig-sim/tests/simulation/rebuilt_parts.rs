@@ -1,0 +1,85 @@
+//! A group only caches its part of a reservation, so no fault of a group loses one.
+
+use std::time::Duration;
+
+use nestsig_records::call::{Call, ReservationState};
+use nestsig_sim::{ClusterSpec, Fault, Simulation};
+
+use crate::reservations::{create_reserved_session, query_state};
+use crate::support::*;
+
+const GROUPS: [&str; 4] = ["ops", "desk", "region", "team"];
+
+fn create_replicated_spec() -> ClusterSpec {
+    GROUPS.iter().fold(create_spec(), |spec, name| spec.with_replicas(name, 2))
+}
+
+fn restart_process(simulation: &mut Simulation, name: &str) {
+    simulation.inject_fault(name, 0, Fault::Crash);
+    simulation.clear_faults(name, 0);
+}
+
+#[test]
+fn restart_of_any_groups_loses_no_reservation() {
+    for names in GROUPS.chunks(1).chain([&GROUPS[..]]) {
+        let simulation = &mut start_simulation(create_spec());
+        let calls = ["signed", "queried"].map(|id| create_reserved_session(simulation, id));
+        create_reserved_session(simulation, "released");
+        names.iter().for_each(|name| restart_process(simulation, name));
+        simulation.run_for(Duration::from_secs(1));
+
+        assert_eq!(query_state(simulation, 0, "queried"), ReservationState::Live, "{names:?}");
+        for call in calls {
+            simulation.execute_call(call).unwrap();
+        }
+        simulation.execute_call(Call::ReleaseNonce { nonce_id: "released".into() }).unwrap();
+        simulation.check_quiescence();
+    }
+}
+
+#[test]
+fn sibling_signs_within_the_deadline_for_a_stopped_or_silent_group() {
+    for fault in [Fault::Crash, Fault::Pause, Fault::Partition] {
+        for name in GROUPS {
+            let simulation = &mut start_simulation(create_replicated_spec());
+            simulation.run_for(Duration::from_secs(1));
+            let calls = Vec::from_iter(
+                (0..8).map(|index| create_reserved_session(simulation, &format!("n{index}"))),
+            );
+            simulation.inject_fault(name, 0, fault);
+            let indexes =
+                Vec::from_iter(calls.into_iter().map(|call| simulation.submit_to_replica(0, call)));
+            for index in indexes {
+                let result = simulation.wait_for_result(index);
+                assert!(result.is_ok(), "{fault:?} of {name}: {result:?}");
+            }
+            simulation.clear_faults(name, 0);
+            simulation.check_quiescence();
+        }
+    }
+}
+
+#[test]
+fn crash_of_a_group_at_any_step_of_a_session_loses_no_signature() {
+    for (spec, name) in [(create_spec(), "region"), (create_replicated_spec(), "team")] {
+        for delay_us in (0..12_000).step_by(400) {
+            let simulation = &mut start_simulation(spec.clone());
+            let call = create_reserved_session(simulation, "n");
+            let index = simulation.submit_to_replica(0, call);
+            simulation.run_for(Duration::from_micros(delay_us));
+            restart_process(simulation, name);
+            let result = simulation.wait_for_result(index);
+            assert!(result.is_ok(), "crash of {name} after {delay_us} us: {result:?}");
+            simulation.check_quiescence();
+        }
+    }
+}
+
+#[test]
+fn removed_replica_of_a_group_loses_no_reservation() {
+    let simulation = &mut start_simulation(create_spec().with_replicas("desk", 2));
+    simulation.inject_fault("desk", 0, Fault::Crash);
+    let call = create_reserved_session(simulation, "n");
+    simulation.reconfigure_cluster(|spec| *spec = create_spec());
+    simulation.execute_call(call).unwrap();
+}
