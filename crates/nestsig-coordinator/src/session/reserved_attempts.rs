@@ -6,7 +6,8 @@
 //! 1. After a failed attempt, it reads whether another call has ended the reservation. A fetch then finds the present
 //!    holders or a loss, and waits for a silent or disconnected holder without a slot. Then the attempt is repeated.
 //! 2. A verified result [claims](crate::reservation::consumption) the nonce, and is recorded only if that succeeds.
-//! 3. A verdict fails only the session. The same request can still sign under another ID.
+//! 3. A verdict fails only the session. The same request can still sign under another ID, and another
+//!    request loses the nonce.
 //! 4. The holders' entries are cancelled only after the session is recorded.
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use nestsig_records::records::{Consumption, ConsumptionRecord, ReservationRecord
 use nestsig_wire::report::Reason;
 
 use super::attempt::{NewAttempt, SessionRequest, derive_reserved_attempt_id};
+use super::retried_insertion::schedule_retry;
 use crate::access::{authorize_reservation, check_owner, report_missing_reservation};
 use crate::blame::{Blame, Inquiry};
 use crate::durability::store_queue::StoreReply;
@@ -41,6 +43,8 @@ enum State {
     /// The next attempt starts no earlier than this.
     Fetching(Instant),
     BackingOff,
+    /// The store has failed, and a child without binding gives this result only once. It claims again at this time.
+    AwaitingStore(Box<Finding>, Instant),
     /// It gives another run until the deadline to record the signature that explains this loss.
     AwaitingPeer(Culprit),
     /// It writes its claim or a loss, or reads whether another call has ended the reservation.
@@ -143,8 +147,17 @@ impl ReservedAttempts {
                 commands.push(Command::SetTimer(retry_at));
                 self.state = State::BackingOff;
             }
+            (State::AwaitingStore(finding, retry_at), Event::TimerFired) if retry_at <= now => {
+                self.resolve_finding(*finding, commands)
+            }
             (State::BackingOff, Event::TimerFired) => self.acquire_slot(commands),
             (State::Resolving(finding, mut access), Event::Stored(reply)) => {
+                if let (Finding::Signed(_), Some(error)) = (&*finding, reply.get_error()) {
+                    self.failure_count = self.failure_count.saturating_add(1);
+                    let retry_at = schedule_retry(now, self.failure_count, error, commands);
+                    self.state = State::AwaitingStore(finding, retry_at);
+                    return Ok(None);
+                }
                 match access.handle_reply(reply, commands)? {
                     Some(resolution) => {
                         return self.follow_resolution(now, *finding, resolution, commands);
@@ -241,6 +254,12 @@ impl ReservedAttempts {
                 ..
             }) if remaining > 2 * last_attempt_time => {
                 Some(Culprit::new(path, CulpritReason::Late))
+            }
+            // The other request has until this call's deadline. A reservation that stayed live after that would make
+            // a client announce it again.
+            Blame::Verdict(culprit) if culprit.reason == Reason::Conflict.into() => {
+                let culprit = Culprit::new(culprit.path, CulpritReason::Interrupted);
+                return self.resolve_finding(Finding::SuspectedLoss(culprit), commands);
             }
             Blame::Verdict(_) => return self.resolve_finding(Finding::Unsigned(blame), commands),
             Blame::Awaited(culprit) => culprit,
@@ -351,13 +370,6 @@ impl ReservedAttempts {
             // An empty path would name the counterparty.
             Finding::Unsigned(_) if self.reservation.is_finished() => {
                 report_interruption(self.request.tree.child_names[..1].to_vec())
-            }
-            Finding::Unsigned(Blame::Verdict(culprit))
-                if culprit.reason == Reason::Conflict.into() =>
-            {
-                return report_conflict(
-                    "is bound to another request; release it, and reserve another",
-                );
             }
             Finding::Unsigned(Blame::Verdict(culprit)) => SessionOutcome::Failed(vec![culprit]),
             Finding::Unsigned(Blame::Awaited(culprit)) => {

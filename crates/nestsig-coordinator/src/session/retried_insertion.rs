@@ -4,6 +4,7 @@
 
 use std::time::Instant;
 
+use nestsig_records::call::CallError;
 use nestsig_records::records::StoredRecord;
 
 use crate::durability::store_queue::{StoreReply, StoreRequest};
@@ -23,8 +24,7 @@ impl RetriedInsertion {
         Self { request, failure_count: 0, retry_at: None }
     }
 
-    /// Returns the store's reply once a write has succeeded. After the immediate retries the call is
-    /// answered with the store's error, so that its client can turn to another coordinator.
+    /// Returns the store's reply once a write has succeeded.
     pub(crate) fn handle_event(
         &mut self,
         now: Instant,
@@ -35,11 +35,7 @@ impl RetriedInsertion {
             Event::Stored(reply) => {
                 let Some(error) = reply.get_error() else { return Some(reply) };
                 self.failure_count = self.failure_count.saturating_add(1);
-                let delay = compute_retry_delay(self.failure_count);
-                if !delay.is_zero() {
-                    commands.push(Command::Answer(Box::new(Err(error.clone()))));
-                }
-                commands.push(Command::SetTimer(*self.retry_at.insert(now + delay)));
+                self.retry_at = Some(schedule_retry(now, self.failure_count, error, commands));
             }
             Event::TimerFired if self.retry_at.is_some_and(|retry_at| retry_at <= now) => {
                 self.retry_at = None;
@@ -49,4 +45,20 @@ impl RetriedInsertion {
         }
         None
     }
+}
+
+/// Sets the timer that follows the store's `failure_count`-th `error`, and returns its time. After the immediate
+/// retries the call is answered with that error, so that its client can turn to another coordinator.
+pub(super) fn schedule_retry(
+    now: Instant,
+    failure_count: u32,
+    error: &CallError,
+    commands: &mut Commands,
+) -> Instant {
+    let delay = compute_retry_delay(failure_count);
+    if !delay.is_zero() {
+        commands.push(Command::Answer(Box::new(Err(error.clone()))));
+    }
+    commands.push(Command::SetTimer(now + delay));
+    now + delay
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nestsig_records::call::{Call, CallError, Culprit, ErrorCode};
+use nestsig_records::call::{Call, CallError, Culprit, ErrorCode, SignCall};
 use nestsig_records::records::Consumption;
 
 use crate::{COORDINATOR, CallIndex, Simulation};
@@ -38,7 +38,9 @@ impl Simulation {
         for Culprit { path, reason, .. } in &error.culprits {
             let reason = reason.as_str();
             assert!(
-                reason != "interrupted" || self.has_claim(index),
+                reason != "interrupted"
+                    || self.has_claim(index)
+                    || self.has_competing_request(index),
                 "promise 4: call {index} had not signed, but returned {error}"
             );
             assert!(
@@ -67,6 +69,11 @@ impl Simulation {
         call.nonce_id
             .iter()
             .any(|nonce_id| self.list_consumptions(nonce_id, self.now).contains(&claim))
+    }
+
+    /// Returns whether the call `index` names a reserved nonce that different requests have named.
+    pub(super) fn has_competing_request(&self, index: CallIndex) -> bool {
+        matches!(&self.calls[index].call, Call::Sign(SignCall { nonce_id: Some(id), .. }) if self.has_different_requests(id))
     }
 
     /// Waits for the calls `indexes`, which must all succeed.

@@ -40,7 +40,8 @@ impl Simulation {
         };
         let is_claimed =
             matches!(self.read_consumption(nonce_id, self.now), Some(Consumption::Session(_)));
-        if is_claimed && self.calls.iter().any(is_release) {
+        if is_claimed && self.calls.iter().any(is_release) || self.has_different_requests(nonce_id)
+        {
             return;
         }
         assert!(
@@ -66,6 +67,17 @@ impl Simulation {
             self.is_attempt_interrupted(sender, &holders, &witnesses, &(sent_at..=lost_at)),
             "reservations: call {index} returned {result:?}, but no holder of {nonce_id} restarted and nothing interrupted the attempt sent at {sent_at:?}"
         );
+    }
+
+    /// Returns whether requests that differ in what binds a nonce have named `nonce_id`.
+    pub(super) fn has_different_requests(&self, nonce_id: &str) -> bool {
+        let mut requests = self.calls.iter().filter_map(|entry| match &entry.call {
+            Call::Sign(call) if call.nonce_id.as_deref() == Some(nonce_id) => {
+                Some((&call.message, &call.selector))
+            }
+            _ => None,
+        });
+        requests.next().is_some_and(|first| requests.any(|other| other != first))
     }
 
     /// Lists the consumption of each generation of `nonce_id` that the store holds at `time`.

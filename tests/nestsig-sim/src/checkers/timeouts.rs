@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use nestsig_records::call::{Call, CallError, Culprit, ErrorCode, SignCall};
-use nestsig_records::records::{Consumption, SessionRecord};
+use nestsig_records::records::SessionRecord;
 
 use super::history::{FaultPeriod, Period, RECOVERY_DURATION};
 use super::witnesses::WitnessSet;
@@ -15,9 +15,6 @@ use crate::{COORDINATOR, CallEntry, CallIndex, Fault, Simulation, WITNESS};
 
 /// With less, the random delays of a deep tree can exceed a call's time or a level's margin.
 pub(super) const MIN_SUFFICIENT_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// The time in which coordinators exchange the tags of the replicas that they know.
-const TAG_EXCHANGE_DURATION: Duration = Duration::from_millis(1250);
 
 /// The reasons that a node gives for itself.
 const REFUSAL_REASONS: [&str; 3] = ["refused", "unavailable", "rate_limited"];
@@ -67,15 +64,12 @@ impl Simulation {
             if is_refusal {
                 let subtree =
                     self.cluster.paths[tree].values().filter(|path| path.contains(culprit));
-                // A group without capabilities gets a query instead of a check, and its answer has no report.
+                // A group without capabilities gets a query instead of a fetch, and its answer has no report.
                 let lacks_report = reason == "unavailable"
                     && self.cluster.spec.unannounced_nodes.contains(culprit);
                 assert!(
                     self.has_refusal_cause(path, reason, &faults)
                         || reason == "unavailable" && self.lacks_address(index, path)
-                        || lacks_report
-                            && error.code == ErrorCode::OutcomeUnknown
-                            && self.has_unconfirmed_consumption(index, &period)
                         || lacks_report
                             && subtree.into_iter().any(|path| self.is_impaired(
                                 path,
@@ -89,6 +83,8 @@ impl Simulation {
             if self.is_impaired(path, reason, &faults)
                 || reason == "nonce_lost" && self.has_detected_copy(culprit, &period)
                 || reason == "late" && self.lacks_address(index, path)
+                // A later session gets the path of a recorded loss without its reason.
+                || is_loss && self.has_competing_request(index)
                 || is_loss && self.has_lost_single_use_reply(path, &calls, &period)
             {
                 continue;
@@ -112,7 +108,7 @@ impl Simulation {
                     other.timeout < MIN_SUFFICIENT_TIMEOUT
                         && period.contains(&(other.submitted_at + other.timeout))
                 });
-            // A group without capabilities gets a query instead of a check, and its answer has no report.
+            // A group without capabilities gets a query instead of a fetch, and its answer has no report.
             let lacks_report = is_loss && self.cluster.spec.unannounced_nodes.contains(culprit);
             assert!(
                 lacks_time || awaits_single_use || may_share_short_round || lacks_report,
@@ -186,24 +182,6 @@ impl Simulation {
         (0..self.cluster.spec.count_replicas(child)).any(|replica| {
             !addresses.values().any(|address| **address == format_address(child, replica))
         })
-    }
-
-    /// Returns whether another session has consumed the nonce of the call `index`, and a coordinator has started or
-    /// was faulty around `period`. A part that is gone at a replica without replica tags is then `unknown`.
-    fn has_unconfirmed_consumption(&self, index: CallIndex, period: &Period) -> bool {
-        let Call::Sign(SignCall { session_id, nonce_id: Some(nonce_id), .. }) =
-            &self.calls[index].call
-        else {
-            return false;
-        };
-        let record = self.read_consumption(nonce_id, self.now);
-        let period = period.start().saturating_sub(TAG_EXCHANGE_DURATION)..=*period.end();
-        let faults = self.checkers.faults.list_faults(&period);
-        self.cluster.spec.count_replicas(COORDINATOR) > 1
-            && (period.start().is_zero() || faults.iter().any(|fault| fault.name == COORDINATOR))
-            && record.is_some_and(
-                |record| matches!(record, Consumption::Session(other) if *other != **session_id),
-            )
     }
 
     /// Returns whether `path` is a top-level child without capabilities, whose reply only a stopped coordinator had.

@@ -119,6 +119,25 @@ fn repeat_of_an_abandoned_session_waits_for_no_timeout() {
 }
 
 #[test]
+fn other_request_after_a_failed_session_loses_the_nonce() {
+    for is_claimed in [false, true] {
+        let simulation = &mut start_cluster(3);
+        let call = create_abandoned_session(simulation, is_claimed);
+        simulation.inject_fault("compliance", 0, Fault::Freeze);
+        execute_on_replica(simulation, 2, &call).expect_err("a signer is frozen");
+        simulation.clear_faults("compliance", 0);
+        let other = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
+        let error = execute_on_replica(simulation, 1, &other).unwrap_err();
+        assert_eq!(
+            (error.code, error.culprits[0].reason.as_str()),
+            (ErrorCode::NonceLost, "interrupted")
+        );
+        assert_eq!(query_state(simulation, 1, "n"), ReservationState::Lost);
+        simulation.check_quiescence();
+    }
+}
+
+#[test]
 fn failed_session_leaves_its_nonce_to_the_same_request_under_one_new_id() {
     for is_claimed in [false, true] {
         let simulation = &mut start_cluster(3);
@@ -132,8 +151,6 @@ fn failed_session_leaves_its_nonce_to_the_same_request_under_one_new_id() {
         );
         simulation.clear_faults("compliance", 0);
         assert_eq!(query_state(simulation, 1, "n"), ReservationState::Live);
-        let other = Call::Sign(simulation.create_counterparty_call("custody", CHANNEL, Some("n")));
-        assert_eq!(simulation.execute_call(other).unwrap_err().code, ErrorCode::Conflict);
 
         let indexes = [0, 1, 2].map(|replica| {
             let copy = copy_request(simulation, &call);

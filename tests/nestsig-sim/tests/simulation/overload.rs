@@ -225,7 +225,6 @@ fn reserved_load_below_the_capacity_is_signed() {
 
 /// See `journal/bugs/blame/unlimited-checks-collapse-goodput.md`.
 #[test]
-#[should_panic(expected = "expected a goodput of at least 20/s")]
 fn overload_with_reserved_nonces_keeps_half_of_the_throughput() {
     let entries = run_reserved_load(500);
     assert_none_failed(&entries, 0);

@@ -53,12 +53,12 @@ fn silent_holder_at_any_level_is_named_and_keeps_its_reservation() {
             simulation.run_for(Duration::from_secs(1));
             let call = create_reserved_session(simulation, "n");
             simulation.inject_fault(name, 0, fault);
-            assert_culprit(
-                &simulation.execute_call(call.clone()),
-                ErrorCode::Failed,
-                path,
-                "timeout",
-            );
+            let result = simulation.execute_call(call.clone());
+            if replica_count > 1 && path != LEAF_PATH {
+                result.expect("a group's sibling rebuilds its part");
+                continue;
+            }
+            assert_culprit(&result, ErrorCode::Failed, path, "timeout");
             simulation.run_for(LONG_FAULT_DURATION);
             simulation.clear_faults(name, 0);
             let call = copy_request(simulation, &call);
