@@ -19,6 +19,7 @@ pub(crate) const MAX_NONCE_PATH_BYTES: usize = 16 * 1024;
 /// A record from a parent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the variants document their fields")]
+#[expect(clippy::large_enum_variant, reason = "most records are signing requests")]
 pub enum ParentRecord {
     /// Opens a link with the aggregate keys of the nodes for which the sender acts as the parent.
     /// The child closes the link unless it is enrolled directly under one of them.

@@ -73,6 +73,7 @@ mod tests {
 
     fn create_key(audit_byte: u8, owner: &str, branch: u64, salt_byte: u8) -> LabelKey {
         let settings = Settings {
+            addresses: Default::default(),
             branch,
             salt: [salt_byte; _],
             owner: owner.into(),

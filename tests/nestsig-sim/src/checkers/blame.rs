@@ -40,7 +40,7 @@ impl Simulation {
             assert!(
                 reason != "interrupted"
                     || self.has_claim(index)
-                    || self.has_competing_request(index),
+                    || self.has_competing_request(index, path),
                 "promise 4: call {index} had not signed, but returned {error}"
             );
             assert!(
@@ -71,9 +71,14 @@ impl Simulation {
             .any(|nonce_id| self.list_consumptions(nonce_id, self.now).contains(&claim))
     }
 
-    /// Returns whether the call `index` names a reserved nonce that different requests have named.
-    pub(super) fn has_competing_request(&self, index: CallIndex) -> bool {
-        matches!(&self.calls[index].call, Call::Sign(SignCall { nonce_id: Some(id), .. }) if self.has_different_requests(id))
+    /// Returns whether another request can have bound the nonce of the call `index` at the end of `path`.
+    pub(super) fn has_competing_request(&self, index: CallIndex, path: &[String]) -> bool {
+        let Call::Sign(SignCall { nonce_id: Some(nonce_id), .. }) = &self.calls[index].call else {
+            return false;
+        };
+        let mut nodes = path.iter().map(String::as_str).chain([COORDINATOR]);
+        self.has_different_requests(nonce_id)
+            || nodes.any(|node| self.checkers.dishonest_nodes.contains(node))
     }
 
     /// Waits for the calls `indexes`, which must all succeed.

@@ -63,10 +63,39 @@ impl Simulation {
                 "reservations: call {index} returned {result:?}, but no holder of {nonce_id} restarted and no attempt was sent"
             );
         };
+        let is_top_level_device = |id: &ProcessId| {
+            let name = &self.processes[*id].name;
+            self.cluster.spec.unannounced_nodes.contains(name)
+                && self
+                    .cluster
+                    .paths
+                    .values()
+                    .any(|paths| paths.get(name).is_some_and(|path| path.len() == 1))
+        };
         assert!(
-            self.is_attempt_interrupted(sender, &holders, &witnesses, &(sent_at..=lost_at)),
+            holders.iter().any(is_top_level_device) && self.has_moved_after_no_result(nonce_id)
+                || self.is_attempt_interrupted(sender, &holders, &witnesses, &(sent_at..=lost_at)),
             "reservations: call {index} returned {result:?}, but no holder of {nonce_id} restarted and nothing interrupted the attempt sent at {sent_at:?}"
         );
+    }
+
+    /// Returns whether a session with `nonce_id` got no result from one coordinator, and another was asked about it.
+    pub(super) fn has_moved_after_no_result(&self, nonce_id: &str) -> bool {
+        let calls = Vec::from_iter(self.calls.iter().filter(|entry| {
+            matches!(&entry.call, Call::GetNonce { nonce_id: id } | Call::Sign(SignCall { nonce_id: Some(id), .. }) if id == nonce_id)
+        }));
+        calls.iter().any(|first| {
+            matches!(
+                (&first.call, &first.result),
+                (
+                    Call::Sign(_),
+                    None | Some(Err(CallError {
+                        code: ErrorCode::OutcomeUnknown | ErrorCode::Overloaded | ErrorCode::Failed,
+                        ..
+                    }))
+                )
+            ) && calls.iter().any(|other| other.coordinator != first.coordinator)
+        })
     }
 
     /// Returns whether requests that differ in what binds a nonce have named `nonce_id`.
@@ -212,7 +241,8 @@ impl Simulation {
                 // TLS closes a link that drops or repeats a frame.
                 let corrupts_link =
                     matches!(period.fault, Fault::UnreliableLinks | Fault::Dishonest(_));
-                is_involved && (has_expired || corrupts_link)
+                // The emulated signer refuses at once while it lacks its witness.
+                is_involved && (has_expired || corrupts_link) || period.is_fault_of_any(witnesses)
             })
     }
 

@@ -84,7 +84,7 @@ impl Simulation {
                 || reason == "nonce_lost" && self.has_detected_copy(culprit, &period)
                 || reason == "late" && self.lacks_address(index, path)
                 // A later session gets the path of a recorded loss without its reason.
-                || is_loss && self.has_competing_request(index)
+                || is_loss && self.has_competing_request(index, path)
                 || is_loss && self.has_lost_single_use_reply(path, &calls, &period)
             {
                 continue;
@@ -184,7 +184,7 @@ impl Simulation {
         })
     }
 
-    /// Returns whether `path` is a top-level child without capabilities, whose reply only a stopped coordinator had.
+    /// Returns whether `path` is a top-level child without capabilities, whose reply only a stopped or another coordinator had.
     fn has_lost_single_use_reply(
         &self,
         path: &[String],
@@ -192,7 +192,10 @@ impl Simulation {
         period: &Period,
     ) -> bool {
         matches!(path, [child] if self.cluster.spec.unannounced_nodes.contains(child))
-            && calls.iter().any(|entry| self.has_stopped_by(entry.coordinator, *period.end()))
+            && calls.iter().any(|entry| {
+                self.has_stopped_by(entry.coordinator, *period.end())
+                    || matches!(&entry.call, Call::Sign(SignCall { nonce_id: Some(id), .. }) if self.has_moved_after_no_result(id))
+            })
     }
 
     /// Returns whether anything but the last node of `path` can have used up its time during `period`.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use nestsig_records::call::Call;
 use nestsig_sim::{Fault, Misbehavior, Options, PlantedBug, Simulation, Timing, run_seed};
 
+use crate::reservations::create_reserved_session;
 use crate::support::{create_spec, run_sessions};
 
 /// Asserts that `checker` reports `bug` with `detail`, in a seed that passes without it. In other
@@ -70,10 +70,15 @@ fn late_timers_violate_promise_4() {
 fn run_behind_a_slow_leaf(planted_bug: Option<PlantedBug>) {
     let options = Options { planted_bug, ..Options::default() };
     let simulation = &mut Simulation::start(create_spec(), Timing::default(), 1, options);
-    let call = Call::Sign(simulation.create_sign_call("custody"));
-    simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(5)));
-    let index = simulation.submit_call(call, Duration::from_millis(900)).unwrap();
-    simulation.wait_for_result(index).expect_err("the leaf is slower than the timeout");
+    let call = create_reserved_session(simulation, "n");
+    simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(50)));
+    // Only a silence near the deadline is a verdict.
+    for timeout_ms in (600..1500).step_by(50) {
+        let index = simulation.submit_call(call.clone(), Duration::from_millis(timeout_ms));
+        simulation
+            .wait_for_result(index.expect("a coordinator runs"))
+            .expect_err("the leaf is slow");
+    }
 }
 
 #[test]

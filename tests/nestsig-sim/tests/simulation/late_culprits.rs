@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use nestsig_node::signer::Policy;
-use nestsig_records::call::{Call, ErrorCode};
+use nestsig_records::call::Call;
 use nestsig_sim::{COORDINATOR, Fault, RecordDelay, Simulation};
 
 use crate::reservations::{CHANNEL, create_reserved_session};

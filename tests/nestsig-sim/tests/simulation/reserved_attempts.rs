@@ -39,8 +39,8 @@ pub(crate) fn run_until_next_attempt(simulation: &mut Simulation, attempt_count:
 
 /// Repeats `call` with enough time for a leaf that holds each request for 7 s, behind an earlier one.
 fn execute_with_long_timeout(simulation: &mut Simulation, call: Call) {
-    let index = simulation.submit_call(call, LONG_FAULT_DURATION).unwrap();
-    simulation.wait_for_result(index).unwrap();
+    let index = simulation.submit_call(call, LONG_FAULT_DURATION).expect("a coordinator runs");
+    simulation.wait_for_result(index).expect("the repeat signs");
 }
 
 #[test]
