@@ -17,8 +17,8 @@ use nestsig_wire::report::{
     Reason, create_blank_report, has_indistinguishable_slots, is_blank_report, open_report,
 };
 use nestsig_wire::{
-    Announcement, Capabilities, ChildRecord, Failure, NonceState, ParentRecord, RequestHeader,
-    SignRequest, decode_frame, encode_frame,
+    Announcement, Capabilities, ChildRecord, Failure, FetchRequest, NonceState, ParentRecord,
+    RequestHeader, SignRequest, decode_frame, encode_frame,
 };
 
 const LINK: LinkId = LinkId(1);
@@ -534,5 +534,35 @@ fn child_with_nothing_to_list_is_asked_again_only_after_its_relist() {
         }
         assert_eq!(fixture.sent_to_parent.last(), Some(&ChildRecord::Relist));
         assert!(fixture.start_listing(LINK) > request_id);
+    }
+}
+
+#[test]
+fn rebuilt_entry_causes_one_relist_after_an_empty_page() {
+    let mut fixture = Fixture::start_at_depth(1, [Capabilities::SUPPORTED; 2]);
+    let (timeout, range) = (LIST_TIMEOUT, FULL_RANGE);
+    let request = ListRequest { request_id: 7, timeout, range, omits_open_links: true };
+    for (request_id, expected_count) in [(1, 1), (2, 0)] {
+        fixture.send_parent_records(vec![ParentRecord::List(request.clone())]);
+        fixture.sent_to_parent.clear();
+        let header = RequestHeader {
+            request_id,
+            timeout,
+            attempt_id: [9; 16],
+            tree_key: fixture.tree.tree_key(),
+        };
+        let (reservation_id, label) = ([request_id as u8; 16], Some([5; 64].into()));
+        let fetch = FetchRequest { header, reservation_id, awaits_holders: false, label };
+        fixture.send_parent_records(vec![ParentRecord::Fetch(fetch)]);
+        let Some(ParentRecord::Fetch(forwarded)) = fixture.sent_to_first_child.pop() else {
+            panic!("expected a fetch")
+        };
+        fixture.finish_reservation(forwarded.header);
+        let records = &fixture.sent_to_parent;
+        assert!(matches!(records.last(), Some(ChildRecord::Nonce { .. })), "{records:?}");
+        assert_eq!(
+            records.iter().filter(|record| **record == ChildRecord::Relist).count(),
+            expected_count
+        );
     }
 }

@@ -100,6 +100,7 @@ impl<T> Parents<T> {
         // The parent may have no entry of its own, so no open link keeps this one from being listed.
         let label = label.map(|label| LabelEntry { label, link: None });
         query.key.1 = self.insert_reserved_nonce(account, reservation_id, label, value);
+        self.announce_listed_entry(now, account);
         self.send_fetched_nonce(now, query, contribution);
     }
 

@@ -10,11 +10,12 @@ use std::time::Instant;
 
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_wire::listing::{
-    Label, ListRequest, MAX_LABEL_BYTES, MAX_PAGE_ENTRIES, Page, PageEntry,
+    FULL_RANGE, Label, ListRequest, MAX_LABEL_BYTES, MAX_PAGE_ENTRIES, Page, PageEntry,
 };
 use nestsig_wire::machine::LinkId;
 use nestsig_wire::{AttemptId, ChildRecord};
 
+use super::link::Link;
 use super::quota::Account;
 use super::{ParentItem, Parents, Request};
 use crate::token_bucket::TokenBucket;
@@ -64,6 +65,8 @@ impl LabelIndex {
 pub(super) struct LinkListings {
     /// Whether a `List` has arrived since the latest `Relist`. A parent that sends none may not know that record.
     accepts_relist: bool,
+    /// Whether its latest page of all attempt IDs may have made the parent stop asking.
+    may_seem_empty: bool,
     pending_count: usize,
     pages: TokenBucket,
 }
@@ -89,7 +92,10 @@ impl<T> Parents<T> {
         link.listings.pending_count += 1;
         let (parent_index, pending_count) = (link.parent_index, link.listings.pending_count);
         let page = self.create_own_page(parent_index as u32, &request);
-        let ListRequest { request_id, timeout, range, .. } = request;
+        let ListRequest { request_id, timeout, range, omits_open_links } = request;
+        if let Some(link) = self.links.get_mut(&link_id).filter(|_| range == FULL_RANGE) {
+            link.listings.may_seem_empty = omits_open_links && page == Page::create_empty(&range);
+        }
         let listing = Listing { deadline: now + timeout, range, link: link_id, request_id, page };
         if pending_count > MAX_PENDING_LIST_COUNT {
             self.send_page(now, listing, None);
@@ -143,16 +149,21 @@ impl<T> Parents<T> {
         self.request_relist_if(now, |_, _| true);
     }
 
-    /// Like [`Self::request_relist`], on each link whose ID and parent's index match `is_affected`.
+    /// Makes the parent of `account` ask again, since it has gained an entry that no open link omits.
+    pub(super) fn announce_listed_entry(&mut self, now: Instant, account: Account) {
+        self.request_relist_if(now, |_, link| {
+            link.parent_index == account.parent_index && link.listings.may_seem_empty
+        });
+    }
+
+    /// Like [`Self::request_relist`], on each link that matches `is_affected`.
     pub(super) fn request_relist_if(
         &mut self,
         now: Instant,
-        is_affected: impl Fn(LinkId, usize) -> bool,
+        is_affected: impl Fn(LinkId, &Link<T>) -> bool,
     ) {
         for (link_id, link) in &mut self.links {
-            if is_affected(*link_id, link.parent_index)
-                && std::mem::take(&mut link.listings.accepts_relist)
-            {
+            if is_affected(*link_id, link) && std::mem::take(&mut link.listings.accepts_relist) {
                 link.outbox.push(now, &ChildRecord::Relist);
             }
         }
