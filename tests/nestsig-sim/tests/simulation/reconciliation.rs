@@ -20,7 +20,7 @@ fn count_reserved(simulation: &Simulation) -> [usize; 9] {
 
 fn release_nonce(simulation: &mut Simulation, replica: usize, nonce_id: &str) {
     let call = Call::ReleaseNonce { nonce_id: nonce_id.into() };
-    execute_on_replica(simulation, replica, &call).unwrap();
+    execute_on_replica(simulation, replica, &call).expect("the release succeeds");
 }
 
 fn restart_process(simulation: &mut Simulation, name: &str) {
