@@ -38,7 +38,7 @@ pub enum PlantedBug {
     NoGroupVerification,
     /// A coordinator's timers fire 300 ms late.
     LateTimers,
-    /// A parent sends no heartbeats, and takes their missing answers for a child's silence.
+    /// A parent sends no heartbeats and no fetches, and takes their missing answers for a child's silence.
     LostHeartbeats,
     /// A signer omits the dummy slots of its failure reports.
     VariableSizeReport,
@@ -177,7 +177,10 @@ impl Simulation {
                 *frame = rewrite_frame(frame, |record| match (bug, &record) {
                     (PlantedBug::NoRelease, ParentRecord::Release { .. })
                     | (PlantedBug::NoCancellation, ParentRecord::Cancel { .. }) => Vec::new(),
-                    (PlantedBug::LostHeartbeats, ParentRecord::Query { .. }) => Vec::new(),
+                    (
+                        PlantedBug::LostHeartbeats,
+                        ParentRecord::Query { .. } | ParentRecord::Fetch(_),
+                    ) => Vec::new(),
                     (PlantedBug::ReleaseBeforeSign, ParentRecord::Sign(request)) => {
                         vec![ParentRecord::Release { nonce_id: request.nonce_id }, record]
                     }

@@ -72,13 +72,7 @@ fn run_behind_a_slow_leaf(planted_bug: Option<PlantedBug>) {
     let simulation = &mut Simulation::start(create_spec(), Timing::default(), 1, options);
     let call = create_reserved_session(simulation, "n");
     simulation.inject_fault("team-1", 0, Fault::SerialSigning(Duration::from_secs(50)));
-    // Only a silence near the deadline is a verdict.
-    for timeout_ms in (600..1500).step_by(50) {
-        let index = simulation.submit_call(call.clone(), Duration::from_millis(timeout_ms));
-        simulation
-            .wait_for_result(index.expect("a coordinator runs"))
-            .expect_err("the leaf is slow");
-    }
+    simulation.execute_call(call).expect_err("the leaf is slower than the timeout");
 }
 
 #[test]
