@@ -38,8 +38,6 @@ pub enum PlantedBug {
     NoGroupVerification,
     /// A coordinator's timers fire 300 ms late.
     LateTimers,
-    /// A parent sends no heartbeats and no fetches, and takes their missing answers for a child's silence.
-    LostHeartbeats,
     /// A signer omits the dummy slots of its failure reports.
     VariableSizeReport,
     /// A group withdraws its nonces as stale, which a signer does only when they expire.
@@ -177,10 +175,6 @@ impl Simulation {
                 *frame = rewrite_frame(frame, |record| match (bug, &record) {
                     (PlantedBug::NoRelease, ParentRecord::Release { .. })
                     | (PlantedBug::NoCancellation, ParentRecord::Cancel { .. }) => Vec::new(),
-                    (
-                        PlantedBug::LostHeartbeats,
-                        ParentRecord::Query { .. } | ParentRecord::Fetch(_),
-                    ) => Vec::new(),
                     (PlantedBug::ReleaseBeforeSign, ParentRecord::Sign(request)) => {
                         vec![ParentRecord::Release { nonce_id: request.nonce_id }, record]
                     }

@@ -5,8 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nestsig_coordinator::HedgingPolicy;
-use nestsig_records::call::{Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState, SignCall};
-use nestsig_records::records::{Consumption, ConsumptionRecord, SessionRecord};
+use nestsig_records::call::{Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -58,8 +57,6 @@ fn predict_impact(fault: Fault) -> Option<Impact> {
         _ => return None,
     })
 }
-/// The longest timeout of an attempt in a seeded run, and then that of one call.
-const MAX_TAKEOVER_DURATION: Duration = Duration::from_secs(10);
 
 impl Simulation {
     /// Injects one fault under load, and checks the exact outcome of every session.
@@ -231,12 +228,7 @@ impl Simulation {
         let indexes: Vec<_> =
             calls.filter_map(|call| self.submit_call(call, DEFAULT_TIMEOUT)).collect();
         for index in indexes {
-            let mut result = self.wait_for_result(index);
-            if result.is_err() && self.has_orphaned_claim(index) {
-                self.run_for(MAX_TAKEOVER_DURATION);
-                result = self.execute_call(self.calls[index].call.clone());
-            }
-            if let Err(error) = result {
+            if let Err(error) = self.wait_for_result(index) {
                 let is_resolved =
                     !matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Overloaded);
                 assert!(
@@ -245,28 +237,6 @@ impl Simulation {
                 );
             }
         }
-    }
-
-    /// Returns whether the call `index` found its session claimed and unrecorded, after one of several
-    /// coordinators had stopped with that session, or the store had left its claim unconfirmed. It must then
-    /// wait for the timeout of that claim.
-    fn has_orphaned_claim(&self, index: CallIndex) -> bool {
-        let entry = &self.calls[index];
-        let Call::Sign(SignCall { session_id, nonce_id: Some(nonce_id), .. }) = &entry.call else {
-            return false;
-        };
-        let claim = self.store.read_record::<ConsumptionRecord>(nonce_id, entry.submitted_at);
-        let is_unconfirmed = (self.store.find_creation_time::<ConsumptionRecord>(nonce_id))
-            .is_some_and(|time| self.checkers.store_faults.was_active(&(time..=time)));
-        self.cluster.spec.count_replicas(crate::COORDINATOR) > 1
-            && claim.is_some_and(|claim| {
-                claim.consumption == Consumption::Session(session_id.as_str().into())
-            })
-            && self.store.read_record::<SessionRecord>(session_id, entry.submitted_at).is_none()
-            && self.calls.iter().any(|other| {
-                matches!(&other.call, Call::Sign(call) if call.session_id == *session_id)
-                    && (is_unconfirmed || self.processes[other.coordinator].driver.is_none())
-            })
     }
 
     /// Submits about `count` new sessions, as a burst or over up to 2 s.

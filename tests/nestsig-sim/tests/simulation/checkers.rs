@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nestsig_sim::{Fault, Misbehavior, Options, PlantedBug, Simulation, Timing, run_seed};
+use nestsig_wire::report::Reason;
 
 use crate::reservations::create_reserved_session;
 use crate::support::{create_spec, run_sessions};
@@ -66,7 +67,6 @@ fn late_timers_violate_promise_4() {
     assert_detected(PlantedBug::LateTimers, "promise 4", "was answered after");
 }
 
-/// In a seeded run, the lost heartbeats close a link before any call names a culprit.
 fn run_behind_a_slow_leaf(planted_bug: Option<PlantedBug>) {
     let options = Options { planted_bug, ..Options::default() };
     let simulation = &mut Simulation::start(create_spec(), Timing::default(), 1, options);
@@ -79,7 +79,7 @@ fn run_behind_a_slow_leaf(planted_bug: Option<PlantedBug>) {
 #[should_panic(expected = "blames the healthy subtree")]
 fn timeout_of_a_healthy_child_violates_promise_4() {
     std::thread::spawn(|| run_behind_a_slow_leaf(None)).join().expect("it passes without the bug");
-    run_behind_a_slow_leaf(Some(PlantedBug::LostHeartbeats));
+    run_behind_a_slow_leaf(Some(PlantedBug::FixedReason(Reason::Timeout)));
 }
 
 #[test]
