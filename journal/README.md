@@ -20,6 +20,8 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [revocations](revocations.md) | Revocations that outlast a restore |
 | [failure-reports](failure-reports.md) | Cheap dummy slots that hide the depth of a failure |
 | [nonce-reservations](nonce-reservations.md) | Nonces reserved for a counterparty |
+| [binding-sign](binding-sign.md) | One trip for a session with a reserved nonce, in place of checks and takeovers |
+| [fetch](fetch.md) | Groups rebuild their part of a reservation |
 | [quota-reconciliation](quota-reconciliation.md) | Listing what the tree holds, in place of a log of cancellations |
 | [signer-isolation](signer-isolation.md) | What a secret key must trust |
 | [client-verification](client-verification.md) | Pinned keys, and verifying a coordinator's answers |

@@ -19,13 +19,10 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Manual | "Add a replica" fails if it is repeated after its end. On PostgreSQL, the backup block exits before it saves the directories. `bench --channel-updates` keeps a nonce ID that has expired. |
 | Overload | At 300 sessions/s with reserved nonces, over a link of 200 ms, with paused coordinators and too few cores, 6 to 78% had no final answer after five calls. Later repeats signed all. |
 | Overload | With one signer of 50 sessions/s and 500 simulated reserved sessions/s, 4 of 24 ordinary sessions of another tree were late. `bench --reservations 2500` ended without a history on one busy core. |
-| PostgreSQL | Each restart of a coordinator during a standby's outage left about 7 backends waiting. Two entries of the cancellation log once outlived the horizon. |
-| Reservations | Two machines that resume from one memory snapshot share an installation ID. Devices that announce checks without tags are untested. |
+| PostgreSQL | Each restart of a coordinator during a standby's outage left about 7 backends waiting. |
+| Reservations | Two machines that resume from one memory snapshot share an installation ID. |
 | Reservations | During upgrades from `8f30687`, testers' checkers flagged lost completions and culprits that end at an ancestor. Those that were traced came from old coordinators. |
-| Reservations | The tags of an expired status that no peer repeats may block checkpoints until a restart. By reading they do, which costs only log space. |
-| Reservations | After kills of all coordinators under load, 1 to 24 reserved nonces per node stayed without a reservation, although all signers were reachable. Some calls then named no culprit. |
 | Reservations | A query may answer `not_found` for an old reservation that it has just found lost. |
-| Reservations | A coordinator that stops between its decision and its claim leaves a later refusal as `outcome_unknown` until the nonce is released. |
-| Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. A peer waits once for each late claim of a stopped coordinator. |
+| Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. |
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
 | Stores | A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |

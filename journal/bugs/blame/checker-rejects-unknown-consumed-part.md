@@ -11,10 +11,8 @@ healthy signer as `unavailable`. Nothing was recorded.
 `unknown` rather than `lost`, as the manual states. The loser's run repeats its check until that changes or its time ends, and then answers `conflict`. A shorter repeat
 names the holder that the run waits for.
 
-**Fix** Open. Seeded runs excuse an unrecorded `unavailable` for a child without capabilities if another session has consumed the nonce, there are several coordinators,
-and they started, or one was faulty, during the session or the 1.25 s before it. Reading the consumption after each failed check would answer `conflict` earlier, but adds a
-store read to every retry of every session during a witness's outage.
+**Fix** A session [sends its request without a check](../../binding-sign.md), and reads the consumption after each failed attempt. The seeded runs' excuse is gone.
 
-**Cost** None.
+**Cost** One store read per retry.
 
-**Tests** `session_that_lost_a_race_for_an_untagged_holder_names_no_holder` is expected to fail.
+**Tests** `session_that_lost_a_race_for_an_untagged_holder_names_no_holder`.

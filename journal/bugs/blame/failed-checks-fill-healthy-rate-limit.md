@@ -10,14 +10,12 @@
 **Cause** A session repeats its check until its deadline, and [a drained booking](repeated-check-reuses-drained-booking.md) needs a new one. The checks therefore exceed
 the limit although the sessions do not. A check ends with its first failure, which is the limited signer's if that answers sooner.
 
-**Fix** Open. [Ranks](../reservations/several-rate-limits-collapse-throughput.md) let the backlog drain once the approver returns, but do not change the culprit. These options were rejected by reasoning:
+**Fix** Checks and bookings are [gone](../../binding-sign.md): a healthy signer signs once and keeps its reply. Before that, [ranks](../reservations/several-rate-limits-collapse-throughput.md) let the backlog drain once the approver returns, but do not change the culprit. These options were rejected by reasoning:
 
 - Booking less for a repeated check. The signer cannot tell a check that has failed elsewhere from one whose request is about to arrive, and too many of those lose their nonces.
 - Preferring an earlier check's culprit to `rate_limited`. That names a subtree that may have recovered.
 - Holding a check instead of refusing it. Held checks would fill the link's 3,072 queries, and book for rounds that have ended.
 
-Returning the bookings of a failed check would fix it, but needs a new message on every link.
-
 **Cost** None.
 
-**Tests** `failing_approver_is_named_beside_a_rate_limit_above_the_load` in the simulator is expected to fail.
+**Tests** `failing_approver_is_named_beside_a_rate_limit_above_the_load` in the simulator.

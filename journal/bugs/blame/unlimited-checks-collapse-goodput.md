@@ -34,8 +34,7 @@ The simulator shows the first part if a check has a cost, which is an assumption
 
 Those runs also had 4 ordinary sessions/s on another tree, which the simulated checks starve from 2 ms on. The loss in the first row was not traced.
 
-**Fix** Open, and none was tried. A window for checks cannot follow their latency, since one may wait for an approver for seconds, and a session needs its own check to
-name a dead leaf. The next thing to try is to hold back a flow's checks while its signing window rejects calls. Until then, lower the clients' rate.
+**Fix** Checks are [gone](../../binding-sign.md), so a session costs the tree nothing until it has a slot.
 
-**Tests** `overload_with_reserved_nonces_keeps_half_of_the_throughput` in the simulator is expected to fail: it needs 20 sessions/s, and gets none.
+**Tests** `overload_with_reserved_nonces_keeps_half_of_the_throughput` in the simulator needs 20 sessions/s, and got none.
 `reserved_load_below_the_capacity_is_signed` is its control.

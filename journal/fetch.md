@@ -1,0 +1,30 @@
+# Groups rebuild their part of a reservation
+
+## Problem
+
+At `21bc6881`, a clean restart of one group replica lost 20,000 of 20,000 reservations, although a group holds no secret. A paused group stalled every channel.
+
+## Design
+
+A reserved aggregate has no offset, so it is a function of the children's nonces. `Fetch` names a reservation by the attempt ID of its Commit, which every level
+knows, and creates no secret nonce. A group without an entry asks its children and aggregates again. The parent compares the result with its own copy.
+
+| Decision | Reason |
+|---|---|
+| Sign first, and fetch only after a failure | Keeping no cache would cost every session a trip through the subtree. |
+| Ask a child's replicas one after another | Each group that is asked asks its own children, so parallel requests multiply by the replicas of each level. |
+| A group without an entry searches one child first | After a release, all parts are gone, and one child shows that. |
+| Only a possible holder's answer shows a loss | A signer's sibling has never had the nonce. Replica tags still decide who may be the holder. |
+| A Fetch may be answered by a Loss | Otherwise a failed rebuild names only the group. |
+| A rebuilt entry belongs to no link, and asks for a new list | Its parent may have no entry, so only [reconciliation](quota-reconciliation.md) can free it. |
+| Only the tree's enrolled parent may cause a rebuild | A group's children cannot tell its parents apart. |
+
+Fetch replaced the Check record and the search for a holder. It added 1,049 lines of source and removed 513.
+
+A child that answers with another nonce is detected by the first ancestor that still has its copy, and blame ends at that ancestor's child.
+A child without fetches can only be queried by its nonce ID, which the restarted group has lost.
+
+## Tests
+
+`rebuilt_parts` in the simulator restarts, removes, pauses and partitions groups, and crashes one at each 0.4 ms of a session. Seeded runs no longer excuse
+a loss by a group's stop, unless some node lacks capabilities.
