@@ -4,7 +4,8 @@ A replicated store stalled for 40 to 100 ms about every 175,000 records, on all 
 rate above about 12,000 sessions/s, and runs of a few seconds ended before the first stall.
 
 All figures are from a 32-thread AMD EPYC virtual machine that ran nothing else. Its one disk has ext4 without a journal
-and with `discard`, and all members share it. The baseline is `20c0f02e`.
+and with `discard`, and all members share it. The baseline is `20c0f02e`. Commit `e446c3ed` has the scripts in `experiments/`,
+and a switch for each variant. Its switches select the baseline in the comparisons.
 
 ## Causes
 
@@ -101,7 +102,7 @@ The store was filled in key order, and then received random keys at 80,000/s. On
 | Replicated, now, 60 s | 48 | 515 | 0.6% | 847 |
 
 RocksDB logged no write stall in the embedded store, whose slowest record took 43 ms. The replicated one is saturated at this rate, and not by its
-disk: no sync took over 28 ms.
+disk: no sync took over 28 ms. The cause is not established. A guess is that a backlog overflows the negative cache, which moves lookups back into the serial apply.
 
 ## Retention
 
@@ -125,7 +126,7 @@ An empty member received 1.5 million UUIDv7 records. One run each.
 | The sender reads up to 256 values in one call | 6.9 |
 | Also, the receiver omits the lookup of a key that its scan has found absent | 5.8 |
 
-Only the receiver's change is kept.
+Only the receiver's change is kept. The outage after a restore was not measured.
 
 ## Why the store is not sharded
 

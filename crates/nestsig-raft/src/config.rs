@@ -65,7 +65,7 @@ impl ReplicationConfig {
             member_id,
             members,
             election_timeout: Duration::from_millis(500),
-            log_retention: Duration::from_secs(nestsig_store_rocksdb::get_switch("LOG_RETENTION_S", 600) as u64),
+            log_retention: Duration::from_secs(600),
             is_tombstone_of,
             #[cfg(test)]
             is_guard_disabled: false,

@@ -34,7 +34,7 @@ pub(crate) struct AbsentKeys {
 
 impl AbsentKeys {
     pub(crate) fn new() -> Self {
-        let slots = (0..SLOT_COUNT * crate::get_switch("SLOT_FACTOR", 1)).map(|_| Mutex::default()).collect();
+        let slots = (0..SLOT_COUNT).map(|_| Mutex::default()).collect();
         Self { hasher: RandomState::new(), slots }
     }
 
@@ -63,7 +63,7 @@ impl AbsentKeys {
     }
 
     fn get_slot_index(&self, key: &[u8]) -> usize {
-        self.hasher.hash_one(key) as usize % self.slots.len()
+        self.hasher.hash_one(key) as usize % SLOT_COUNT
     }
 }
 

@@ -4,8 +4,6 @@
 //! which is ordered by insertion. Values that are erased together were mostly inserted together, so
 //! a purge rewrites few table files even if their keys are random. See `journal/store-purge.md`.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use nestsig_store::{Entry, SCAN_PAGE_KEYS, StoreError};
 use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, Snapshot};
@@ -18,9 +16,6 @@ pub(crate) const VALUES_COLUMN_FAMILY: &str = "values";
 const POINTER_TAG: u8 = 0xff;
 /// A shorter value cannot hold a signature, so it is not expected to be erased.
 pub(crate) const MIN_SEPARATE_VALUE_BYTES: usize = 64;
-
-/// Values that were inserted together share their blocks, which one lookup of all reads once.
-static MAX_VALUES_PER_READ: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::get_switch("VALUES_PER_READ", 1));
 
 /// A record's value, with its address unless it is stored inline.
 #[derive(Clone)]
@@ -97,10 +92,6 @@ fn build_missing_value_error(address: u64) -> StoreError {
 pub(crate) struct RecordIterator<'db> {
     rocksdb: &'db DB,
     cursor: DBRawIterator<'db>,
-    /// Records that precede `cursor`.
-    records: VecDeque<Result<Entry, StoreError>>,
-    /// Doubles with each read, so that a short scan reads few values in vain.
-    batch_size: usize,
 }
 
 impl<'db> RecordIterator<'db> {
@@ -111,7 +102,7 @@ impl<'db> RecordIterator<'db> {
         let records = get_column_family(rocksdb, RECORDS_COLUMN_FAMILY)?;
         let mut cursor = rocksdb.raw_iterator_cf_opt(records, options);
         cursor.seek(start_key);
-        Ok(Self { rocksdb, cursor, records: VecDeque::new(), batch_size: 1 })
+        Ok(Self { rocksdb, cursor })
     }
 
     /// Returns a page of keys without reading their values.
@@ -135,40 +126,20 @@ impl<'db> RecordIterator<'db> {
     }
 
     fn read_record(&mut self) -> Result<Option<Entry>, StoreError> {
-        while self.records.is_empty() && self.cursor.valid() {
-            self.read_batch()?;
-        }
-        match self.records.pop_front() {
-            Some(record) => record.map(Some),
-            None => Ok(self.cursor.status().map(|()| None)?),
-        }
-    }
-
-    fn read_batch(&mut self) -> Result<(), StoreError> {
-        let mut items = Vec::with_capacity(self.batch_size);
-        while let Some((key, content)) = self.cursor.item().filter(|_| items.len() < self.batch_size)
-        {
-            items.push((Bytes::copy_from_slice(key), content.to_vec()));
+        while let Some((key, content)) = self.cursor.item() {
+            let key = Bytes::copy_from_slice(key);
+            let result = resolve_value(self.rocksdb, &key, content);
             self.cursor.next();
+            match result {
+                Ok(Some(located)) => return Ok(Some(Entry::new(key, located.value))),
+                Ok(None) => {}
+                Err(error) => {
+                    return Err(StoreError::UnreadableKey { key, cause: error.to_string() });
+                }
+            }
         }
-        self.batch_size = (2 * self.batch_size).min(*MAX_VALUES_PER_READ);
-        let addresses = items.iter().filter_map(|(_, content)| decode_pointer(content));
-        let addresses = Vec::from_iter(addresses.map(u64::to_be_bytes).filter(|_| *MAX_VALUES_PER_READ > 1));
-        let column_family = get_column_family(self.rocksdb, VALUES_COLUMN_FAMILY)?;
-        let mut values =
-            self.rocksdb.batched_multi_get_cf(column_family, &addresses, false).into_iter();
-        for (key, content) in items {
-            let value = match decode_pointer(&content).and_then(|_| values.next()) {
-                Some(Ok(Some(value))) => Ok(Some(Bytes::copy_from_slice(&value))),
-                _ => (resolve_value(self.rocksdb, &key, &content))
-                    .map(|located| located.map(|located| located.value)),
-            };
-            self.records.extend(value.transpose().map(|value| match value {
-                Ok(value) => Ok(Entry::new(key, value)),
-                Err(error) => Err(StoreError::UnreadableKey { key, cause: error.to_string() }),
-            }));
-        }
-        Ok(())
+        self.cursor.status()?;
+        Ok(None)
     }
 }
 

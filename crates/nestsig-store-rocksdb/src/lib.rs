@@ -47,8 +47,3 @@ pub use open_error::OpenError;
 pub use options::RocksConfig;
 pub use rocksdb;
 pub use store::RocksStore;
-
-/// Returns the experiment's environment variable `name`.
-pub fn get_switch(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}

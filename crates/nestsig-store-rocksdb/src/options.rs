@@ -40,7 +40,7 @@ impl RocksConfig {
         Self {
             directory: directory.into(),
             cache_bytes: Self::DEFAULT_CACHE_BYTES,
-            erasure_purge_delay: Duration::from_secs(crate::get_switch("PURGE_DELAY_S", 3600) as u64),
+            erasure_purge_delay: Self::DEFAULT_ERASURE_PURGE_DELAY,
         }
     }
 }
@@ -59,7 +59,7 @@ impl DatabaseOptions {
         Self {
             shared: build_shared_options(),
             uncompacted_names: Vec::new(),
-            cache: if crate::get_switch("CLOCK_CACHE", 0) == 1 { Cache::new_hyper_clock_cache(cache_bytes, 0) } else { Cache::new_lru_cache(cache_bytes) },
+            cache: Cache::new_lru_cache(cache_bytes),
         }
     }
 
@@ -90,7 +90,6 @@ impl DatabaseOptions {
                 table_options.set_bloom_filter(12.0, false);
                 options.set_memtable_whole_key_filtering(true);
                 options.set_memtable_prefix_bloom_ratio(0.02);
-                if crate::get_switch("WHOLE_FILTERS", 0) == 1 { table_options.set_partition_filters(false); }
                 // Data blocks are rarely read, so they are tuned for size.
                 table_options.set_block_size(16 * 1024);
                 table_options.set_block_restart_interval(64);
@@ -151,7 +150,6 @@ fn build_shared_options() -> Options {
     options.set_max_open_files(get_open_file_limit());
     options.set_max_log_file_size(8 * MEBIBYTE);
     options.set_keep_log_file_num(4);
-    if let Ok(text) = std::env::var("ROCKSDB_OPTIONS") { options = options.get_options_from_string(text).unwrap(); }
     options
 }
 

@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::Engine;
 
 /// A disk writes this in about a millisecond.
-static MAX_UNSYNCED_BYTES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::get_switch("UNSYNCED_MIB", 1) << 20);
+const MAX_UNSYNCED_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 struct State {
@@ -31,7 +31,7 @@ impl UnsyncedLog {
     pub(crate) fn add_bytes(&self, byte_count: usize) {
         let mut state = self.state.lock();
         state.byte_count += byte_count;
-        if state.byte_count >= *MAX_UNSYNCED_BYTES {
+        if state.byte_count >= MAX_UNSYNCED_BYTES {
             self.state_changed.notify_one();
         }
     }
@@ -40,7 +40,7 @@ impl UnsyncedLog {
     fn wait_until_due(&self) -> bool {
         let mut state = self.state.lock();
         self.state_changed.wait_while(&mut state, |state| {
-            state.byte_count < *MAX_UNSYNCED_BYTES && !state.is_closed
+            state.byte_count < MAX_UNSYNCED_BYTES && !state.is_closed
         });
         state.byte_count = 0;
         !state.is_closed

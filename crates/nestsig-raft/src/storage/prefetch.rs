@@ -32,7 +32,7 @@ impl Prefetcher {
     /// Starts the lookups of an entry that was just appended.
     pub(super) fn start_lookups(&self, entry: &LogEntry) {
         let mut tasks = self.tasks.lock();
-        if tasks.len() < nestsig_store_rocksdb::get_switch("PREFETCH_ENTRIES", MAX_UNAPPLIED_ENTRIES) {
+        if tasks.len() < MAX_UNAPPLIED_ENTRIES {
             tasks.extend(self.spawn_task(entry).map(|task| (entry.log_id.index, task)));
         }
     }

@@ -318,7 +318,7 @@ impl StateMachine {
             results.push(CommandResult(copy_head_state(&state)));
         }
         changes.push(Change::encode_metadata(APPLIED_KEY, &applied)?);
-        let mut values = self.database.write_changes(&changes, if nestsig_store_rocksdb::get_switch("UNLOGGED", 0) == 1 { Durability::Unlogged } else { Durability::Buffered })?.into_iter();
+        let mut values = self.database.write_changes(&changes, Durability::Buffered)?.into_iter();
         *self.position.lock() = (applied, copy_head_state(&state));
         for (entry, CommandResult(snapshot)) in entries.iter().zip(&mut results) {
             if let EntryPayload::Normal(_) = entry.payload {

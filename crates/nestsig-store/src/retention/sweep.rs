@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use tokio::time::Instant;
 use uuid::Uuid;
 
@@ -17,10 +16,6 @@ use crate::{
 
 /// Bounds the time for which a deletion delays the inserts behind it.
 const MAX_KEYS_PER_DELETION: usize = 128;
-/// One page at a time waits for six commits, which is too slow for a high rate of sessions. A sweep with a
-/// backlog therefore works on more pages at once.
-const DELETIONS_PER_FURTHER_PAGE: usize = 8 * SCAN_PAGE_KEYS;
-const MAX_CONCURRENT_PAGES: usize = 32;
 
 /// Returns the keys to delete atomically on account of a key that the horizon covers.
 ///
@@ -36,44 +31,25 @@ pub async fn sweep_store(
     horizon: Horizon,
     select_keys: SelectExpiredKeys,
 ) -> Result<Duration, StoreError> {
-    let (mut search_duration, mut deleted_count) = (Duration::ZERO, 0);
+    let mut search_duration = Duration::ZERO;
     let mut next_key = (horizon.time_ms > 0).then(Bytes::new);
-    while next_key.is_some() {
-        let page_count = (1 + deleted_count / DELETIONS_PER_FURTHER_PAGE).min(std::env::var("SWEEP_PAGES").map_or(MAX_CONCURRENT_PAGES / 32, |value| value.parse().unwrap()));
-        let (start_time, mut pages) = (Instant::now(), Vec::new());
-        while let Some(start_key) = next_key.take_if(|_| pages.len() < page_count) {
-            let keys = store.list_keys(start_key).await?;
-            next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
-            pages.push(sweep_page(store, horizon, keys, select_keys));
-        }
-        search_duration += start_time.elapsed();
-        for (group_count, read_duration) in try_join_all(pages).await? {
-            deleted_count += group_count;
-            search_duration += read_duration;
+    while let Some(start_key) = next_key {
+        let start_time = Instant::now();
+        let mut keys = store.list_keys(start_key).await?;
+        let scan_duration = start_time.elapsed();
+        next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
+        keys.retain(|key| horizon.covers_key(key));
+        let covered_count = keys.len();
+        let positions = keys.extract_if(.., |key| is_system_key(key));
+        let mut groups = Vec::from_iter(positions.map(|key| vec![key]));
+        groups.extend(select_groups(store, keys, select_keys).await?);
+        let is_mostly_expired = groups.len() * 2 > covered_count;
+        search_duration += if is_mostly_expired { scan_duration } else { start_time.elapsed() };
+        for groups in groups.chunks(MAX_KEYS_PER_DELETION) {
+            delete_groups(store, horizon, groups.to_vec()).await?;
         }
     }
     Ok(search_duration)
-}
-
-/// Returns the number of deleted groups, and the time spent on reads if most of `keys` stay.
-async fn sweep_page(
-    store: &(impl ExpiringStore + ?Sized),
-    horizon: Horizon,
-    mut keys: Vec<Bytes>,
-    select_keys: SelectExpiredKeys,
-) -> Result<(usize, Duration), StoreError> {
-    let start_time = Instant::now();
-    keys.retain(|key| horizon.covers_key(key));
-    let covered_count = keys.len();
-    let positions = keys.extract_if(.., |key| is_system_key(key));
-    let mut groups = Vec::from_iter(positions.map(|key| vec![key]));
-    groups.extend(select_groups(store, keys, select_keys).await?);
-    let is_mostly_expired = groups.len() * 2 > covered_count;
-    let read_duration = if is_mostly_expired { Duration::ZERO } else { start_time.elapsed() };
-    for groups in groups.chunks(MAX_KEYS_PER_DELETION) {
-        delete_groups(store, horizon, groups.to_vec()).await?;
-    }
-    Ok((groups.len(), read_duration))
 }
 
 /// Deletes those of `groups` that have no key in a damaged block.
