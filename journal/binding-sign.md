@@ -36,6 +36,8 @@ Binding is thus mainly a simplification. It removed 3,445 lines of source and ad
   since each repeat moved its session to the end at some signers only. Pooled requests keep half of the rate; the prototype left them 7 of 46.
 - **A second, different request loses the nonce.** It first answered `conflict`, and the reservation stayed `live`. The manual of `21bc6881` says to keep a live nonce after
   `failed`, so such a program would have announced the bound nonce at every reconnection. The second request now waits until its deadline for the first one's claim, and then records a loss.
+- **Only signers keep replies.** A group that kept its sum also survived the restart of a leaf that had signed. A model that tested it froze such a leaf after a
+  failed session, and still got the signature under a new ID, without a time limit.
 - **The claim is repeated until the store answers.** A seed lost a device's only signature to one failed sync.
 
 ## What users lose
@@ -48,8 +50,8 @@ A claim before the trip would prevent that, but costs every session of that tree
 
 - A planted bug that dropped heartbeats no longer yields a wrong culprit. Fetches and diagnostic links end the silence, also in five scripted variants. It was replaced by a wrong reason.
 - Removed excuses: the wait for a takeover, the untagged holder of a consumed nonce, and any loss at a group with capabilities.
-- New excuses: a nonce that different requests or a dishonest parent have named; a top-level device's reply at a stopped or another coordinator; a device that lacks its witness;
-  `overloaded` for reserved sessions behind rate limits; `late` at a group without capabilities.
+- New excuses: a nonce that different requests or a dishonest parent have named; a top-level device's reply at a stopped or another coordinator; a device with a fault of its own or of its witness;
+  `overloaded`, or `late` at the top-level child, for reserved sessions that wait for a slot behind rate limits; `late` at a group without capabilities.
 
 ## Not built
 

@@ -1,7 +1,7 @@
 //! The first admitted signing request binds its reserved nonce.
 //!
 //! Any replica of the parent may then send that request again, and any other one fails with
-//! [`Reason::Conflict`]. The partial signature stays with the nonce's entry until the parent releases or cancels it.
+//! [`Reason::Conflict`]. A signer's partial signature stays with the nonce's entry until the parent releases or cancels it.
 //!
 //! The binding only makes requests idempotent. A secret nonce signs once because signing takes it by value.
 
@@ -21,12 +21,6 @@ pub(super) struct Binding {
     /// It outlasts the secret nonce that it belongs to.
     pub(super) contribution: Option<Contribution>,
     pub(super) signature: Option<[u8; 32]>,
-}
-
-impl Binding {
-    pub(super) fn get_signed_contribution(&self) -> Option<Contribution> {
-        self.signature.and(self.contribution)
-    }
 }
 
 impl<T> Parents<T> {

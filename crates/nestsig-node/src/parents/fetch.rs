@@ -42,22 +42,14 @@ impl<T> Parents<T> {
         let nonce_id = self.find_reserved_id(account, &reservation_id);
         let key = (account.parent_index, nonce_id.unwrap_or(reservation_id));
         let query = Query::from_header(now, link_id, header, key);
-        let kept = self
-            .reserved
-            .get(&key)
-            .and_then(|entry| entry.binding.as_ref()?.get_signed_contribution());
-        let fetch = Fetch { query, reservation_id, awaits_holders, label, account };
-        match kept {
-            Some(contribution) => self.send_fetched_nonce(now, fetch.query, &contribution),
-            // A group's children cannot tell its parents apart, so only the tree's own may rebuild.
-            None if is_overloaded
-                || nonce_id.is_none()
-                    && self.check_request(link_id, &header, true, false).is_err() =>
-            {
-                self.send_nonce_state(now, fetch.query, NonceState::Unknown)
-            }
-            None => self.items.push_back(ParentItem::Fetch(Box::new(fetch))),
+        // A group's children cannot tell its parents apart, so only the tree's own may rebuild.
+        if is_overloaded
+            || nonce_id.is_none() && self.check_request(link_id, &header, true, false).is_err()
+        {
+            return self.send_nonce_state(now, query, NonceState::Unknown);
         }
+        let fetch = Fetch { query, reservation_id, awaits_holders, label, account };
+        self.items.push_back(ParentItem::Fetch(Box::new(fetch)));
     }
 
     /// Returns what a group must fetch from its children for `fetch`.

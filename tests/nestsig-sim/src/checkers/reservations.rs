@@ -14,7 +14,7 @@ use super::history::Period;
 use super::witnesses::WitnessSet;
 use crate::cluster::Role;
 use crate::process::ProcessId;
-use crate::{CallEntry, CallIndex, Fault, Simulation};
+use crate::{COORDINATOR, CallEntry, CallIndex, Fault, Simulation};
 
 /// The shortest timeout of a request to such a holder, less the margins of five levels.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(7);
@@ -204,9 +204,8 @@ impl Simulation {
                     .find(|holder| period.is_fault_of(holder));
                 match period.fault {
                     Fault::Crash | Fault::GracefulRestart => period.is_fault_of_any(witnesses),
-                    Fault::MemoryClone | Fault::MemoryRollback | Fault::Dishonest(_) => {
-                        holder.is_some()
-                    }
+                    Fault::MemoryClone | Fault::MemoryRollback => holder.is_some(),
+                    Fault::Dishonest(_) => holder.is_some() || period.name == COORDINATOR,
                     // A witness takes a lost or repeated frame, which TLS rules out, for a rollback.
                     Fault::UnreliableLinks => {
                         period.is_fault_of_any(witnesses)
@@ -241,8 +240,14 @@ impl Simulation {
                 // TLS closes a link that drops or repeats a frame.
                 let corrupts_link =
                     matches!(period.fault, Fault::UnreliableLinks | Fault::Dishonest(_));
-                // The emulated signer refuses at once while it lacks its witness.
-                is_involved && (has_expired || corrupts_link) || period.is_fault_of_any(witnesses)
+                // The emulated signer refuses while it lacks its witness, which any fault of either can cause.
+                let can_refuse = period.is_fault_of_any(witnesses)
+                    || holders.iter().map(|id| &self.processes[*id]).any(|holder| {
+                        holder.role == Role::Signer
+                            && self.cluster.spec.unannounced_nodes.contains(&holder.name)
+                            && period.is_fault_of(holder)
+                    });
+                is_involved && (has_expired || corrupts_link) || can_refuse
             })
     }
 

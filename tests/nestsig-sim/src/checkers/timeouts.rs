@@ -103,6 +103,14 @@ impl Simulation {
             let awaits_single_use = reason == "late"
                 && matches!(&self.calls[index].call, Call::Sign(call) if call.nonce_id.is_some())
                 && self.cluster.spec.unannounced_nodes.contains(culprit);
+            // Such requests wait for a rate limit and fill the child's window, so a later session may get no attempt.
+            let may_lack_slot = reason == "late"
+                && path.len() == 1
+                && matches!(&self.calls[index].call, Call::Sign(call) if call.nonce_id.is_some())
+                && self.cluster.spec.policies.iter().any(|(name, policy)| {
+                    policy.max_signatures_per_second.is_some()
+                        && self.cluster.is_ancestor(culprit, name)
+                });
             let may_share_short_round = reason == "late"
                 && self.calls.iter().any(|other| {
                     other.timeout < MIN_SUFFICIENT_TIMEOUT
@@ -111,7 +119,11 @@ impl Simulation {
             // A group without capabilities gets a query instead of a fetch, and its answer has no report.
             let lacks_report = is_loss && self.cluster.spec.unannounced_nodes.contains(culprit);
             assert!(
-                lacks_time || awaits_single_use || may_share_short_round || lacks_report,
+                lacks_time
+                    || awaits_single_use
+                    || may_lack_slot
+                    || may_share_short_round
+                    || lacks_report,
                 "promise 4: call {index} blames {path:?}, an ancestor of the faulty node, for {reason}: {error}"
             );
         }

@@ -114,7 +114,7 @@ fn repeat_of_an_abandoned_session_waits_for_no_timeout() {
         simulation.set_store_latency(store_latency);
         let index = simulation.submit_to_replica(2, call);
         simulation.wait_for_result(index).unwrap();
-        assert!(simulation.get_call(index).latency < ROUND_TRIP + 6 * store_latency);
+        assert!(simulation.get_call(index).latency < ROUND_TRIP * 3 / 2 + 6 * store_latency);
     }
 }
 

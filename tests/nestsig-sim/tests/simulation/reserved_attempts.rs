@@ -501,3 +501,19 @@ fn freeze_during_a_stalled_claim_loses_no_session() {
         execute_on_replica(simulation, replica, &call).unwrap();
     }
 }
+
+#[test]
+fn frozen_signer_below_a_group_withholds_its_kept_reply() {
+    let simulation = &mut start_simulation(create_spec());
+    let call = create_reserved_session(simulation, "n");
+    simulation.inject_fault("ops-1", 0, Fault::Freeze);
+    simulation.execute_call(call.clone()).expect_err("ops-1 is frozen");
+    simulation.run_for(Duration::from_secs(1));
+    simulation.clear_faults("ops-1", 0);
+    simulation.inject_fault("team-1", 0, Fault::Freeze);
+    let copy = copy_request(simulation, &call);
+    assert_culprit(&simulation.execute_call(copy), ErrorCode::Failed, LEAF_PATH, "refused");
+    simulation.clear_faults("team-1", 0);
+    let copy = copy_request(simulation, &call);
+    simulation.execute_call(copy).unwrap();
+}
