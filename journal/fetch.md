@@ -13,6 +13,7 @@ knows, and creates no secret nonce. A group without an entry asks its children a
 |---|---|
 | Sign first, and fetch only after a failure | Keeping no cache would cost every session a trip through the subtree. |
 | Ask a child's replicas one after another | Each group that is asked asks its own children, so parallel requests multiply by the replicas of each level. |
+| A group remembers a failed fetch for 100 ms | The first version searched anew for each replica of its parent. Below 7 levels of 3 replicas, one query of a dead leaf took 0.8 s of CPU, and lost reservations stayed `unknown`. |
 | A group without an entry searches one child first | After a release, all parts are gone, and one child shows that. |
 | Only a possible holder's answer shows a loss | A signer's sibling has never had the nonce. Replica tags still decide who may be the holder. |
 | A Fetch may be answered by a Loss | Otherwise a failed rebuild names only the group. |

@@ -9,11 +9,14 @@ use nestsig_wire::{NonceState, RequestHeader};
 
 use super::aggregation::Aggregate;
 use super::{Group, Round};
-use crate::fanout::{ChildNonce, KnownParts, RoundHeader};
+use crate::fanout::{ChildNonce, Fault, KnownParts, RoundHeader};
 use crate::parents::Fetch;
 
 impl Group {
     pub(super) fn start_fetch(&mut self, now: Instant, fetch: Box<Fetch>) {
+        if let Some(loss) = self.failed_fetches.find_result(now, &fetch.get_key()) {
+            return self.fail_fetch(now, *fetch, loss);
+        }
         let Some(RequestHeader { attempt_id, tree_key, .. }) = fetch.query.header else { return };
         let header = RoundHeader { attempt_id, tree_key, deadline: fetch.query.deadline };
         let target = self.parents.create_fetch_target(&fetch);
@@ -22,6 +25,16 @@ impl Group {
             None => KnownParts::None(&self.child_ids),
         };
         self.fanout.start_fetch(now, header, target, parts, Round::Fetch(fetch));
+    }
+
+    /// Answers `fetch` with its `loss`, or else with an unknown state.
+    pub(super) fn fail_fetch(&mut self, now: Instant, fetch: Fetch, loss: Option<Fault>) {
+        match loss {
+            Some(Fault { finding, report, .. }) => {
+                self.parents.fail_query(now, fetch.query, true, true, finding, report)
+            }
+            None => self.parents.send_nonce_state(now, fetch.query, NonceState::Unknown),
+        }
     }
 
     pub(super) fn finish_fetch(

@@ -26,6 +26,17 @@ pub struct Fetch {
     account: Account,
 }
 
+/// What the result of a fetch depends on: the parent, the reservation, the attempt ID that binds a report, and
+/// whether it awaits holders.
+pub(crate) type FetchKey = (usize, AttemptId, Option<AttemptId>, bool);
+
+impl Fetch {
+    pub(crate) fn get_key(&self) -> FetchKey {
+        let attempt_id = self.query.header.map(|header| header.attempt_id);
+        (self.account.parent_index, self.reservation_id, attempt_id, self.awaits_holders)
+    }
+}
+
 impl<T> Parents<T> {
     pub(super) fn admit_fetch(
         &mut self,

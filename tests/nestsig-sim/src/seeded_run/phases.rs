@@ -58,6 +58,8 @@ fn predict_impact(fault: Fault) -> Option<Impact> {
     })
 }
 
+const SINGLE_USE_TIMEOUT: Duration = Duration::from_secs(8);
+
 impl Simulation {
     /// Injects one fault under load, and checks the exact outcome of every session.
     pub(super) fn run_single_fault(&mut self) {
@@ -228,7 +230,18 @@ impl Simulation {
         let indexes: Vec<_> =
             calls.filter_map(|call| self.submit_call(call, DEFAULT_TIMEOUT)).collect();
         for index in indexes {
-            if let Err(error) = self.wait_for_result(index) {
+            let mut result = self.wait_for_result(index);
+            // A node without capabilities gets one request for a reserved nonce, and a fault may have dropped it.
+            let is_reserved =
+                matches!(&self.calls[index].call, Call::Sign(call) if call.nonce_id.is_some());
+            if is_reserved
+                && !self.cluster.spec.unannounced_nodes.is_empty()
+                && result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown)
+            {
+                self.run_for(SINGLE_USE_TIMEOUT);
+                result = self.execute_call(self.calls[index].call.clone());
+            }
+            if let Err(error) = result {
                 let is_resolved =
                     !matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Overloaded);
                 assert!(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_records::call::{Call, ReservationState};
+use nestsig_records::call::{Answer, Call, ReservationState};
 use nestsig_sim::{ClusterSpec, Fault, Simulation};
 
 use crate::reservations::{create_reserved_session, query_state};
@@ -82,4 +82,31 @@ fn removed_replica_of_a_group_loses_no_reservation() {
     let call = create_reserved_session(simulation, "n");
     simulation.reconfigure_cluster(|spec| *spec = create_spec());
     simulation.execute_call(call).unwrap();
+}
+
+#[test]
+fn search_below_many_replicated_levels_finds_a_loss_in_time() {
+    let groups = Vec::from_iter((0..7).map(|level| format!("g{level}")));
+    let mut topology =
+        String::from("signers = [\"a\", \"leaf\"]\n[trees]\ncustody = [\"a\", \"g0\"]\n[groups]\n");
+    for (level, name) in groups.iter().enumerate() {
+        topology +=
+            &format!("{name} = [{:?}]\n", groups.get(level + 1).map_or("leaf", String::as_str));
+    }
+    let spec =
+        groups.iter().fold(ClusterSpec::new(&topology), |spec, name| spec.with_replicas(name, 3));
+    let simulation = &mut start_simulation(spec);
+    create_reserved_session(simulation, "n");
+    for name in groups.iter().map(String::as_str).chain(["leaf"]) {
+        restart_process(simulation, name);
+    }
+    simulation.run_for(Duration::from_secs(2));
+    let index = simulation.submit_to_replica(0, Call::GetNonce { nonce_id: "n".into() });
+    let answer = simulation.wait_for_result(index);
+    assert!(
+        matches!(answer, Ok(Answer::ReservationState(_, ReservationState::Lost, _))),
+        "{answer:?}"
+    );
+    let latency = simulation.get_call(index).latency;
+    assert!(latency < Duration::from_millis(100), "{latency:?}");
 }
