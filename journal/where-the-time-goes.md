@@ -14,7 +14,7 @@ No run met a p99 of 100 ms, not even at 4,000/s. At 40,000/s, p50 is 8.5 times t
 
 1. **Overload collapses the throughput.** Of 100,000/s offered, three runs signed 50,000, 18,000 and 20,000/s, with groups and signers up to 79% idle. The client repeats a rejected call
    with its remaining timeout, which shortens every call's horizon to 200 ms. The tree's tail is longer than that, so the windows fell from 11,000 calls to as few as 5.
-   With `MIN_SHARED_HORIZON` at 1 s, the alternating runs signed 72,000, 64,000 and 72,000/s.
+   With `MIN_SHARED_HORIZON` at 1 s, the alternating runs signed 72,000, 64,000 and 72,000/s. It is [fixed](#after-the-fix-of-the-collapse).
 2. **The tree is two thirds of a typical session, and 85% of the slowest,** at 40,000/s. Each of its four levels waits for the last child, so the medians of the replies below `regions`
    grow from 12 to 27 to 54 ms on the way up, over links of 3 to 4 ms.
 3. **The last machines are slower, not busier.** The last signer host replies 2 to 5 times later than the median one. It loses 30 to 50% of its time to steal, and still gets
@@ -135,3 +135,18 @@ Cells have p50 and p99 in ms if every session was signed, and otherwise the sign
 
 **A wrong guess: whole hosts freeze.** During the third run at 40,000/s, a real-time thread on each core measured how late its timer fired. The longest delay was 8 ms on the median host
 and 55 ms on the worst, while p99 was 247 ms. That run was also the fastest, so the timers may have helped by keeping the virtual cores awake. Neither was followed up.
+
+## After the fix of the collapse
+
+**Question** Does [sizing windows by the peak rate](bugs/blame/short-timeout-collapses-throughput.md) keep the throughput at 100,000/s offered on these machines? The simulator's
+latency is only a model of theirs, and their tail comes from their number.
+
+**Answer** Yes, to within 20% of what they sign without overload. A third set, as slow as the first, ran `d6d2d431` alternately without and with the fix, for 20 s each.
+
+| Offered sessions/s | Without | With |
+|---|---|---|
+| 100,000: signed per second | 29,200; 35,300; 29,600 | 40,200; 50,500; 46,900 |
+| 50,000: p50, p99 in ms | 263, 1,011; 254, 853 | 2% rejected; 264, 981 |
+
+The set's capacity was near 50,000/s, so the second row shows no gain, and cannot exclude a small loss. With the fix, no sampled window of the second run fell below 1,800.
+The busiest coordinator's I/O thread then ran 86 to 90% of the time, while groups and signers were about half idle. Compact paths had cut the groups' bytes to 30 KB per session.

@@ -63,6 +63,7 @@ Culprits, admission, retries and overload.
 - [Retries kept the rate limits exhausted](retries-keep-rate-limits-exhausted.md)
 - [A short session just after a partition recorded a healthy node](short-call-after-partition-is-recorded.md)
 - [A short call behind stalled attempts names an ancestor of the late leaf](short-call-names-an-ancestor.md)
+- [One short timeout collapsed the throughput of a tree whose latency varies](short-timeout-collapses-throughput.md)
 - [Calls with a short timeout were rejected below the capacity](short-timeouts-are-rejected-below-capacity.md)
 - [A sibling's refusals made a stalled child look overloaded](sibling-refusals-hide-stall.md)
 - [The simulator overstated the capacity of a group or a coordinator with one core](simulator-overstates-group-capacity.md)

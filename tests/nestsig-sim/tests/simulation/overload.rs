@@ -137,6 +137,34 @@ fn overload_of_a_distant_leaf_keeps_most_of_the_throughput() {
     assert_none_failed(&entries, 600);
 }
 
+/// Offers `rate_per_s` for 8 s to a tree with `capacity_per_s`, whose latency varies by 300 ms without any queue. One
+/// further call in each second has a short timeout, like a client's repeat. Returns the other calls of the last 5 s.
+fn run_with_varying_latency(capacity_per_s: u32, rate_per_s: u32) -> Vec<CallEntry> {
+    let simulation = &mut start_simulation(create_distant_spec(30, false));
+    simulation.set_capacity("ops-2", Capacity::from_rate(capacity_per_s, 1));
+    let mut calls = Vec::new();
+    for second in 0..8 {
+        let call = Call::Sign(simulation.create_sign_call("custody"));
+        simulation.submit_call(call, Duration::from_millis(400));
+        for delay in [0, 60, 150, 300, 200].map(Duration::from_millis) {
+            simulation.inject_fault("team", 0, Fault::SlowNetwork(delay));
+            let range = run_sessions(simulation, "custody", rate_per_s, 200);
+            calls.extend((second >= 3).then_some(range));
+        }
+    }
+    calls.into_iter().flat_map(|range| simulation.wait_for_calls(range)).collect()
+}
+
+#[test]
+fn short_timeout_causes_no_rejection_of_other_calls_at_a_varying_latency() {
+    assert_answers(&run_with_varying_latency(600, 300), &["ok"], "half of the capacity");
+}
+
+#[test]
+fn short_timeout_keeps_the_throughput_of_an_overload_at_a_varying_latency() {
+    assert_none_failed(&run_with_varying_latency(600, 1200), 5 * 600 * 8 / 10);
+}
+
 #[test]
 fn overload_answers_repeats_and_leaves_another_client_of_a_child_its_turn() {
     let simulation = &mut start_with_capacity();
