@@ -20,6 +20,7 @@ from pathlib import Path
 import channels
 import held_rate
 import reconciliation
+import replicas
 import tail
 from audit import run_audit_log
 from cluster import ROOT, Cluster, Json, fetch_page, start_cluster
@@ -202,6 +203,7 @@ SCENARIOS = {
         *held_rate.SCENARIOS,
         *channels.SCENARIOS,
         *reconciliation.SCENARIOS,
+        *replicas.SCENARIOS,
         *tail.SCENARIOS,
     )
 }

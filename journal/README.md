@@ -66,7 +66,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [store-postgres-encryption](store-postgres-encryption.md) | Erased signatures in dead rows, WAL and archives |
 | [store-chain-rocksdb](store-chain-rocksdb.md) | Links and atomic snapshots in the embedded and the replicated store |
 | [hedging](hedging.md) | Hedging policies, replica choice and batch size |
-| [replica-choice](replica-choice.md) | Which replica issues nonces, and when they are withdrawn |
+| [replica-choice](replica-choice.md) | Which replica issues nonces, stripes, and when nonces are withdrawn |
 | [control](control.md) | Admission, blame and hedging as controllers |
 | [admission](admission.md) | Rejecting only what has waited, and the choice of the window |
 | [coordinator-tasks](coordinator-tasks.md) | The coordinator as tasks, and agreement on a silent child |

@@ -482,6 +482,8 @@ impl Coordinator {
 
     /// Ends, grants and starts rounds. Returns whether that may have caused further work.
     fn advance_rounds(&mut self, now: Instant) -> bool {
+        let ratio = self.batching.peer_rate / self.batching.get_rate(now).max(1.0);
+        self.dispatcher.rounds.fanout.set_peer_rate_ratio(ratio);
         let record_latency = |latency| self.batching.record_attempt_latency(latency);
         self.dispatcher.rounds.collect_rounds(now, record_latency);
         self.deliver_queued_events(now);

@@ -159,6 +159,10 @@ fn parent_records_match_their_snapshots() {
         ParentRecord::Fetch(fetch),
         &format!("0f {header_hex} bb*16 01 00000002 11*2"),
     );
+    assert_link_record(
+        ParentRecord::Stripe(nestsig_wire::Stripe { index: 1, count: 3 }),
+        "15 01 03",
+    );
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Capabilities(pub u64);
 impl Capabilities {
     /// [`ParentRecord::Repeat`](crate::ParentRecord::Repeat).
     pub const REPEAT: Self = Self(1);
+    /// [`ParentRecord::Stripe`](crate::ParentRecord::Stripe).
+    pub const STRIPES: Self = Self(1 << 42);
     /// [`SigningContext::final_nonce_hint`](crate::SigningContext::final_nonce_hint).
     pub const HINTS: Self = Self(1 << 2);
     /// [`SigningContext::root_point`](crate::SigningContext::root_point).
@@ -52,6 +54,7 @@ impl Capabilities {
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
     pub const SUPPORTED: Self = Self(
         Self::REPEAT.0
+            | Self::STRIPES.0
             | Self::HINTS.0
             | Self::COMPACT_PATHS.0
             | Self::SIGN_DELTAS.0

@@ -28,6 +28,8 @@ pub enum ParentRecord {
     /// Asks for `count` more pooled nonces, without a deadline. Unless `is_urgent`, the child may
     /// delay them briefly to share a frame.
     Refill { count: u32, is_urgent: bool },
+    /// Tells a replica which part of its node's load it serves. It has no reply.
+    Stripe(Stripe),
     /// Asks for one nonce or a failure by a deadline. A reserved nonce is for a counterparty: it
     /// outlives the link, and any replica of the parent can use it.
     Commit { header: RequestHeader, is_reserved: bool },
@@ -52,6 +54,22 @@ pub enum ParentRecord {
     /// Asks for the partial signature of an earlier request on this link again. It names no nonce
     /// and has no context, so it cannot cause another signature. It has no reply of its own.
     Repeat { request_id: u64 },
+}
+
+/// One of `count` equal parts of a node's load. A group passes it to the same part of each child's replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stripe {
+    /// Less than `count`.
+    pub index: u8,
+    /// The number of replicas that share the load.
+    pub count: u8,
+}
+
+impl Default for Stripe {
+    /// Returns the whole load.
+    fn default() -> Self {
+        Self { index: 0, count: 1 }
+    }
 }
 
 /// The fields of a request that can fail with a report.
@@ -136,6 +154,7 @@ const FETCH: u8 = 15;
 const RESERVE: u8 = 16;
 const LIST: u8 = 17;
 const SIGN_DELTA: u8 = 20;
+const STRIPE: u8 = 21;
 
 impl SignRequest {
     /// Appends the record up to the length of its nonce path.
@@ -175,6 +194,7 @@ impl Record for ParentRecord {
                 buffer.put_u32(*count);
                 buffer.put_u8(u8::from(*is_urgent));
             }
+            Self::Stripe(Stripe { index, count }) => buffer.put_slice(&[STRIPE, *index, *count]),
             Self::Commit { header, is_reserved } => {
                 buffer.put_u8(COMMIT);
                 header.encode(buffer);
@@ -250,6 +270,10 @@ impl Record for ParentRecord {
             REFILL => Self::Refill {
                 count: reader.read_u32()?,
                 is_urgent: reader.read_bool("is_urgent")?,
+            },
+            STRIPE => match reader.read_array()? {
+                [index, count] if index < count => Self::Stripe(Stripe { index, count }),
+                [value, _] => return Err(DecodeError::UnknownTag { field: "stripe index", value }),
             },
             COMMIT => Self::Commit {
                 header: Record::decode(reader)?,

@@ -214,6 +214,14 @@ impl Simulation {
         processes.map(|process| process.read_metric(metric)).sum()
     }
 
+    /// Like [`Self::read_metric`], for the replica with index `replica`.
+    pub fn read_replica_metric(&self, name: &str, replica: usize, metric: &str) -> usize {
+        let processes = self.processes.iter();
+        let processes =
+            processes.filter(|process| process.name == name && process.replica == replica);
+        processes.map(|process| process.read_metric(metric)).sum()
+    }
+
     /// Runs until `is_done` holds or `timeout` has passed.
     pub(crate) fn run_until(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) {
         let deadline = self.now + timeout;

@@ -11,7 +11,7 @@ use nestsig_wire::machine::PeerId;
 use crate::ConfigError;
 use crate::control::estimators::RateEstimate;
 use crate::control::liveness::{HEARTBEAT_INTERVAL, SILENT_TICK_COUNT};
-use crate::control::rotation::Rotation;
+use crate::control::striping::Striping;
 
 /// The default of [`ChildConfig::heartbeat_timeout`].
 pub const DEFAULT_HEARTBEAT_TIMEOUT: Duration =
@@ -59,7 +59,7 @@ pub(super) struct Child {
     /// Empty once the child is removed.
     pub(super) peers: Vec<PeerId>,
     pub(super) signing_rate: RateEstimate,
-    pub(super) rotation: Rotation,
+    pub(super) striping: Striping,
     /// Of its signing requests, and of its requests to reserve.
     pub(super) progress: [Progress; 2],
     /// The replicas whose nonces were withdrawn, until the first replacement arrives.
@@ -74,7 +74,7 @@ impl Child {
             parent_keys: Vec::new(),
             peers: Vec::new(),
             signing_rate: RateEstimate::default(),
-            rotation: Rotation::default(),
+            striping: Striping::default(),
             progress: Default::default(),
             replaced_peers: BTreeSet::new(),
         }

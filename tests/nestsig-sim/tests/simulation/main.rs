@@ -30,4 +30,5 @@ mod silence;
 mod spare_capacity;
 mod store_history;
 mod stored_facts;
+mod striping;
 mod support;
