@@ -28,7 +28,8 @@ pub(crate) struct Record {
     /// Our oldest unrevoked commitment. `None` until the first one is confirmed by the node.
     pub(crate) number: Option<u64>,
     next_sequence: u32,
-    pub(crate) fundings: BTreeMap<u32, Funding>,
+    /// Boxed, because a map with one entry allocates space for eleven.
+    pub(crate) fundings: BTreeMap<u32, Box<Funding>>,
     pub(crate) garbage: Vec<Garbage>,
 }
 
@@ -219,7 +220,7 @@ impl Record {
     }
 
     pub(crate) fn get_funding(&mut self, id: FundingId) -> Result<&mut Funding> {
-        let funding = self.fundings.get_mut(&id.sequence);
+        let funding = self.fundings.get_mut(&id.sequence).map(Box::as_mut);
         funding.ok_or_else(|| Error::InvalidCall(format!("{id} does not exist")))
     }
 
@@ -239,7 +240,7 @@ impl Record {
             commitments: Vec::new(),
             spends: Vec::new(),
         };
-        self.fundings.insert(self.next_sequence, funding);
+        self.fundings.insert(self.next_sequence, Box::new(funding));
         self.next_sequence += 1;
         Ok(self.next_sequence - 1)
     }
