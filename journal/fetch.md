@@ -17,6 +17,7 @@ knows, and creates no secret nonce. A group without an entry asks its children a
 | A group without an entry searches one child first | After a release, all parts are gone, and one child shows that. |
 | Only a possible holder's answer shows a loss | A signer's sibling has never had the nonce. Replica tags still decide who may be the holder. |
 | A Fetch may be answered by a Loss | Otherwise a failed rebuild names only the group. |
+| A session's Fetch may be answered by a Failure | In the first version, a dead leaf below a restarted group made every repeat name that group as `late`. The session now keeps the fetch's culprit if its attempt names an ancestor. |
 | A rebuilt entry belongs to no link, and asks for a new list | Its parent may have no entry, so only [reconciliation](quota-reconciliation.md) can free it. |
 | Only the tree's enrolled parent may cause a rebuild | A group's children cannot tell its parents apart. |
 

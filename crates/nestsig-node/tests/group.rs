@@ -456,14 +456,14 @@ fn connection_to_a_paused_replica_does_not_end_its_silence() {
 }
 
 #[test]
-fn fetch_from_a_disconnected_child_gets_no_failure() {
+fn fetch_without_a_session_gets_no_failure() {
     let mut fixture = Fixture::start_group();
     let (header, forwarded) = fixture.start_reservation();
     fixture.finish_reservation(forwarded);
     fixture.send_parent_records(vec![ParentRecord::Fetch(nestsig_wire::FetchRequest {
         header,
         reservation_id: header.attempt_id,
-        awaits_holders: true,
+        awaits_holders: false,
         label: None,
     })]);
     fixture.deliver_event(Event::OutboundClosed { peer: PEERS[0] });

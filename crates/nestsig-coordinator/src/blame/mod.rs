@@ -116,7 +116,7 @@ pub(crate) struct LeaderState {
 }
 
 /// The answer to an [`Inquiry`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Blame {
     /// The failure may be recorded.
     Verdict(Culprit),

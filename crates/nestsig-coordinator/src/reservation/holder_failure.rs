@@ -22,7 +22,7 @@ pub(crate) struct Loss {
 
 pub(crate) struct HolderFailure {
     pub(crate) inquiry: Inquiry,
-    /// Whether it is a fetch's answer that a part is gone, or else the fault of an attempt.
+    /// Whether it is a fetch's answer that a part is gone, or else the fault of an attempt or of a session's fetch.
     pub(crate) is_loss: bool,
 }
 

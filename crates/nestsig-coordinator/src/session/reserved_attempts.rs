@@ -72,6 +72,8 @@ pub(crate) struct ReservedAttempts {
     latest_attempt: (Instant, Duration),
     /// The node that best explains the failed attempts.
     awaited: Option<Culprit>,
+    /// Why the fetches have failed. An attempt cannot get past a group that lacks its part.
+    fetch_blame: Option<Blame>,
     /// Whether the store has assigned the nonce to this session, or has recorded its loss.
     is_spent: bool,
 }
@@ -108,6 +110,7 @@ impl ReservedAttempts {
             state: State::Signing,
             failure_count: 0,
             awaited: None,
+            fetch_blame: None,
             is_spent: false,
         };
         if attempts.reservation.is_finished() {
@@ -140,9 +143,14 @@ impl ReservedAttempts {
                 let create_finding = if has_time { Finding::SuspectedLoss } else { Finding::Lost };
                 self.resolve_finding(create_finding(culprit), commands)
             }
-            (State::Fetching(retry_at), Event::Fetched(result)) => {
-                if let FetchResult::Found(parts) = result {
-                    Arc::make_mut(&mut self.reservation).parts = parts;
+            (State::Fetching(retry_at), event @ (Event::Fetched(_) | Event::Unsigned(_))) => {
+                match event {
+                    Event::Fetched(FetchResult::Found(parts)) => {
+                        Arc::make_mut(&mut self.reservation).parts = parts;
+                        self.fetch_blame = None;
+                    }
+                    Event::Unsigned(blame) => self.fetch_blame = Some(self.refine_blame(blame)),
+                    _ => {}
                 }
                 commands.push(Command::SetTimer(retry_at));
                 self.state = State::BackingOff;
@@ -223,7 +231,7 @@ impl ReservedAttempts {
                 commands.push(Command::Verify(attempt, signed))
             }
             Event::Verified(outcome) => self.resolve_finding(Finding::Signed(*outcome), commands),
-            Event::Unsigned(blame) => self.handle_failure(now, blame, commands),
+            Event::Unsigned(blame) => self.handle_failure(now, self.refine_blame(blame), commands),
             Event::Denied(Denial::Overloaded(error)) => return Err(error),
             Event::Denied(Denial::Expired(blocker)) => {
                 let (tree, opened_at) = (self.request.tree.clone(), self.request.origin.opened_at);
@@ -238,6 +246,18 @@ impl ReservedAttempts {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns the blame of the fetches if `blame` only names an ancestor of their culprit as late or silent.
+    fn refine_blame(&self, blame: Blame) -> Blame {
+        let is_ancestor = |fetched: &&Blame| {
+            let (Some(upper), Some(lower)) = (get_culprit(&blame), get_culprit(fetched)) else {
+                return false;
+            };
+            [CulpritReason::Late, Reason::Timeout.into()].contains(&upper.reason)
+                && is_below(lower, upper)
+        };
+        self.fetch_blame.as_ref().filter(is_ancestor).cloned().unwrap_or(blame)
     }
 
     /// Prepares the next attempt, unless `blame` is final or no time is left.
@@ -284,8 +304,7 @@ impl ReservedAttempts {
         self.awaited.as_ref().is_none_or(|awaited| {
             culprit.reason != CulpritReason::Late
                 || now - started_at >= started_at - self.request.origin.opened_at
-                || culprit.path.len() > awaited.path.len()
-                    && culprit.path.starts_with(&awaited.path)
+                || is_below(culprit, awaited)
         })
     }
 
@@ -377,4 +396,15 @@ impl ReservedAttempts {
             }
         }))
     }
+}
+
+fn get_culprit(blame: &Blame) -> Option<&Culprit> {
+    match blame {
+        Blame::Verdict(culprit) => Some(culprit),
+        Blame::Awaited(culprit) => culprit.as_ref(),
+    }
+}
+
+fn is_below(lower: &Culprit, upper: &Culprit) -> bool {
+    lower.path.len() > upper.path.len() && lower.path.starts_with(&upper.path)
 }

@@ -16,22 +16,28 @@ const RESULT_LIFETIME: Duration = Duration::from_millis(100);
 /// With a report each, they take about 16 MiB.
 const MAX_RESULT_COUNT: usize = 16_384;
 
+#[derive(Clone)]
+pub(super) enum FetchFailure {
+    Lost(Fault),
+    Failed(Fault),
+    Unknown,
+}
+
 #[derive(Default)]
 pub(super) struct FailedFetches {
-    /// The loss, or `None` for an unknown state.
-    results: FxHashMap<FetchKey, Option<Fault>>,
+    results: FxHashMap<FetchKey, FetchFailure>,
     expiries: VecDeque<(Instant, FetchKey)>,
 }
 
 impl FailedFetches {
-    pub(super) fn insert_result(&mut self, now: Instant, key: FetchKey, loss: Option<Fault>) {
+    pub(super) fn insert_result(&mut self, now: Instant, key: FetchKey, failure: FetchFailure) {
         self.remove_expired(now);
-        if self.results.insert(key, loss).is_none() {
+        if self.results.insert(key, failure).is_none() {
             self.expiries.push_back((now + RESULT_LIFETIME, key));
         }
     }
 
-    pub(super) fn find_result(&mut self, now: Instant, key: &FetchKey) -> Option<Option<Fault>> {
+    pub(super) fn find_result(&mut self, now: Instant, key: &FetchKey) -> Option<FetchFailure> {
         self.remove_expired(now);
         self.results.get(key).cloned()
     }

@@ -8,14 +8,15 @@ use nestsig_musig::aggregate_with_offsets;
 use nestsig_wire::{NonceState, RequestHeader};
 
 use super::aggregation::Aggregate;
+use super::failed_fetches::FetchFailure;
 use super::{Group, Round};
 use crate::fanout::{ChildNonce, Fault, KnownParts, RoundHeader};
 use crate::parents::Fetch;
 
 impl Group {
     pub(super) fn start_fetch(&mut self, now: Instant, fetch: Box<Fetch>) {
-        if let Some(loss) = self.failed_fetches.find_result(now, &fetch.get_key()) {
-            return self.fail_fetch(now, *fetch, loss);
+        if let Some(failure) = self.failed_fetches.find_result(now, &fetch.get_key()) {
+            return self.fail_fetch(now, *fetch, failure);
         }
         let Some(RequestHeader { attempt_id, tree_key, .. }) = fetch.query.header else { return };
         let header = RoundHeader { attempt_id, tree_key, deadline: fetch.query.deadline };
@@ -27,13 +28,16 @@ impl Group {
         self.fanout.start_fetch(now, header, target, parts, Round::Fetch(fetch));
     }
 
-    /// Answers `fetch` with its `loss`, or else with an unknown state.
-    pub(super) fn fail_fetch(&mut self, now: Instant, fetch: Fetch, loss: Option<Fault>) {
-        match loss {
-            Some(Fault { finding, report, .. }) => {
-                self.parents.fail_query(now, fetch.query, true, true, finding, report)
+    pub(super) fn fail_fetch(&mut self, now: Instant, fetch: Fetch, failure: FetchFailure) {
+        let is_loss = matches!(failure, FetchFailure::Lost(_));
+        match failure {
+            FetchFailure::Lost(fault) | FetchFailure::Failed(fault) => {
+                let Fault { finding, report, is_retryable } = fault;
+                self.parents.fail_query(now, fetch.query, is_loss, is_retryable, finding, report)
             }
-            None => self.parents.send_nonce_state(now, fetch.query, NonceState::Unknown),
+            FetchFailure::Unknown => {
+                self.parents.send_nonce_state(now, fetch.query, NonceState::Unknown)
+            }
         }
     }
 

@@ -133,9 +133,8 @@ impl<T> Parents<T> {
         });
     }
 
-    /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A trace gets a report of
-    /// `finding`, followed by the child's report `inner`. A fetch gets it only for a loss, since a signer has no
-    /// other finding then (promise 5).
+    /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A trace or a
+    /// session's fetch gets a report of `finding`, followed by the child's report `inner`. Another fetch gets it only for a loss.
     pub(crate) fn fail_query(
         &mut self,
         now: Instant,
@@ -146,7 +145,7 @@ impl<T> Parents<T> {
         inner: Option<Report>,
     ) {
         let Query { header, link, deadline, .. } = query;
-        let Some(header) = header.filter(|_| is_loss || query.is_trace) else {
+        let Some(header) = header.filter(|_| is_loss || query.accepts_failure) else {
             let state = if is_loss { NonceState::Lost } else { NonceState::Unknown };
             return self.send_nonce_state(now, query, state);
         };

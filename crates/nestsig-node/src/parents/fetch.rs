@@ -7,6 +7,7 @@ use std::time::Instant;
 use nestsig_musig::Contribution;
 use nestsig_wire::listing::Label;
 use nestsig_wire::machine::LinkId;
+use nestsig_wire::report::Reason;
 use nestsig_wire::{AttemptId, ChildRecord, FetchRequest, NonceState, RequestHeader};
 
 use super::listing::LabelEntry;
@@ -52,12 +53,16 @@ impl<T> Parents<T> {
         // Without an entry, the ID only selects the variant of a loss's report.
         let nonce_id = self.find_reserved_id(account, &reservation_id);
         let key = (account.parent_index, nonce_id.unwrap_or(reservation_id));
-        let query = Query::from_header(now, link_id, header, key);
-        // A group's children cannot tell its parents apart, so only the tree's own may rebuild.
-        if is_overloaded
-            || nonce_id.is_none() && self.check_request(link_id, &header, true, false).is_err()
-        {
+        let query = Query {
+            accepts_failure: awaits_holders,
+            ..Query::from_header(now, link_id, header, key)
+        };
+        if is_overloaded {
             return self.send_nonce_state(now, query, NonceState::Unknown);
+        }
+        // A group's children cannot tell its parents apart, so only the tree's own may rebuild.
+        if nonce_id.is_none() && self.check_request(link_id, &header, true, false).is_err() {
+            return self.reject_query(now, query, Reason::Refused);
         }
         let fetch = Fetch { query, reservation_id, awaits_holders, label, account };
         self.items.push_back(ParentItem::Fetch(Box::new(fetch)));

@@ -92,7 +92,7 @@ impl Signer {
                 Some(*nonce.contribution())
             }
             Some(Payload::Nonce(_)) => {
-                return self.parents.send_nonce_state(now, query, NonceState::Unknown);
+                return self.parents.reject_query(now, query, Reason::Unavailable);
             }
             _ => self.parents.get_bound_contribution(&query),
         };

@@ -144,7 +144,10 @@ fn long_pause_of_the_only_witness_drops_requests_and_keeps_reserved_nonces() {
         awaits_holders: true,
         label: None,
     })]);
-    assert_eq!(network.get_reply(header.request_id), Some(Reply::State(NonceState::Unknown)));
+    assert_eq!(
+        network.get_reply(header.request_id),
+        Some(Reply::Failed(Some(Reason::Unavailable)))
+    );
     network.witnesses[0].is_paused = false;
     assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
     assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);

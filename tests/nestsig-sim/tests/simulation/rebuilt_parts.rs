@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestsig_records::call::{Answer, Call, ReservationState};
+use nestsig_records::call::{Answer, Call, ErrorCode, ReservationState};
 use nestsig_sim::{ClusterSpec, Fault, Simulation};
 
 use crate::reservations::{create_reserved_session, query_state};
@@ -109,4 +109,24 @@ fn search_below_many_replicated_levels_finds_a_loss_in_time() {
     );
     let latency = simulation.get_call(index).latency;
     assert!(latency < Duration::from_millis(100), "{latency:?}");
+}
+
+#[test]
+fn silent_leaf_is_named_below_a_group_that_lacks_its_part() {
+    for (name, is_restarted) in [("desk", true), ("team", true), ("desk", false), ("team", false)] {
+        for (fault, leaf_count) in [(Fault::Crash, 1), (Fault::Pause, 1), (Fault::Crash, 2)] {
+            let spec = create_spec().with_replicas(name, if is_restarted { 1 } else { 2 });
+            let simulation = &mut start_simulation(spec.with_replicas("team-1", leaf_count));
+            simulation.run_for(Duration::from_secs(1));
+            let call = create_reserved_session(simulation, "n");
+            simulation.inject_fault(name, 0, Fault::Crash);
+            if is_restarted {
+                simulation.clear_faults(name, 0);
+            }
+            simulation.run_for(Duration::from_secs(1));
+            simulation.inject_fault("team-1", 0, fault);
+            println!("{name}, {is_restarted}, {fault:?}, {leaf_count}");
+            assert_culprit(&simulation.execute_call(call), ErrorCode::Failed, LEAF_PATH, "timeout");
+        }
+    }
 }

@@ -4,8 +4,10 @@ use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
 
 /// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
 /// `signer_can_fail_commits_in_every_way_that_a_group_does`.
-const RARE_SIGNER_SHAPES: [RecordShape; 10] = [
+const RARE_SIGNER_SHAPES: [RecordShape; 12] = [
+    ("fetch", "final failure"),
     ("fetch", "loss"),
+    ("fetch", "retryable failure"),
     ("fetch", "unknown"),
     ("commit", "blank failure"),
     ("commit", "final failure"),

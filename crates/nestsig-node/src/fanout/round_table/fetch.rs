@@ -4,9 +4,11 @@
 //! cannot, and answers with a loss. Only the possible holders' answers therefore show that a part is lost.
 //!
 //! The replicas of a child are asked one after another, since each group that is asked asks its own children.
-//! The round ends as [`Outcome::Fetched`], as [`Outcome::Lost`], or with an unknown state.
+//! The round ends as [`Outcome::Fetched`], as [`Outcome::Lost`], or without a result. Then a session's
+//! round is [`Outcome::Failed`] if it can name a node.
 
 use std::collections::VecDeque;
+use std::iter::zip;
 use std::time::Instant;
 
 use nestsig_wire::listing::Label;
@@ -15,6 +17,7 @@ use nestsig_wire::report::{Finding, Reason};
 use nestsig_wire::{AttemptId, Capabilities, FetchRequest, NonceState, ParentRecord, Report};
 
 use super::{Children, Round, RoundKind, RoundTable, create_request_header};
+use crate::fanout::blame::blame_silent_holder;
 use crate::fanout::holders::Holders;
 use crate::fanout::round::Reply;
 use crate::fanout::{ChildId, ChildNonce, Fault, Outcome, ReplicaSet, RoundHeader};
@@ -53,12 +56,15 @@ struct Search {
     holders: Holders,
     /// The latest report of a possible holder's loss.
     report: Option<Report>,
+    /// The first failure that a replica has reported.
+    fault: Option<Fault>,
 }
 
 /// A replica's answer to a fetch, or to the query that replaces it.
 pub(super) enum Answer {
     Found(Box<ChildNonce>),
     Lost(Option<Report>),
+    Failed(Fault),
     Unknown,
 }
 
@@ -78,7 +84,7 @@ impl Search {
         let mut candidates = Vec::from_iter(holders.peers.iter().copied().chain(substitutes));
         candidates.sort_by_key(|peer| !is_responsive(replicas, *peer));
         let known = known.map(ChildNonce::copy_reserved);
-        Self { known, candidates: candidates.into(), holders, report: None }
+        Self { known, candidates: candidates.into(), holders, report: None, fault: None }
     }
 
     fn describe_loss(&mut self, replicas: &ReplicaSet, peer: PeerId) -> Fault {
@@ -159,6 +165,10 @@ impl<T> RoundTable<T> {
             }
             Answer::Found(_) => None,
             Answer::Lost(report) => report,
+            Answer::Failed(fault) => {
+                search.fault.get_or_insert(fault);
+                return self.ask_next_replica(now, children, round_id, index);
+            }
             Answer::Unknown => return self.ask_next_replica(now, children, round_id, index),
         };
         let Holders { peers, is_exhaustive } = &mut search.holders;
@@ -316,17 +326,37 @@ impl Fetch {
             _ => Answer::Unknown,
         }
     }
-}
 
-/// Returns the outcome of a fetch that has ended with `replies` and `fault`. It releases nothing that it has found.
-pub(super) fn create_outcome(replies: Vec<(PeerId, Reply)>, fault: Option<Fault>) -> Outcome {
-    let is_lost = replies.iter().any(|(_, reply)| matches!(reply, Reply::State(NonceState::Lost)));
-    if let Some(fault) = fault.filter(|_| is_lost) {
-        return Outcome::Lost(fault);
+    /// Returns the outcome of the round, which has ended with `replies` and `fault`. It releases nothing that it has found.
+    pub(super) fn create_outcome(
+        self,
+        replicas: &ReplicaSet,
+        replies: Vec<(PeerId, Reply)>,
+        fault: Option<Fault>,
+    ) -> Outcome {
+        let is_lost =
+            replies.iter().any(|(_, reply)| matches!(reply, Reply::State(NonceState::Lost)));
+        let mut nonces = Vec::new();
+        let (mut reported_fault, mut silent_holder) = (None, None);
+        for (search, (peer, reply)) in zip(self.searches, replies) {
+            if let Reply::Nonce(nonce) = reply {
+                nonces.push(Some(*nonce));
+                continue;
+            }
+            nonces.push(None);
+            reported_fault = reported_fault.or(search.fault);
+            let is_silent = search.holders.peers.iter().all(|holder| replicas.is_silent(*holder));
+            silent_holder = silent_holder
+                .or((is_silent && search.holders.peers.contains(&peer)).then_some(peer));
+        }
+        match (nonces.into_iter().collect(), fault) {
+            (Some(nonces), _) => Outcome::Fetched(nonces),
+            (None, Some(fault)) if is_lost => Outcome::Lost(fault),
+            (None, fault) => reported_fault
+                .or_else(|| Some(blame_silent_holder(replicas, silent_holder?)))
+                .or(fault)
+                .filter(|_| self.target.awaits_holders)
+                .map_or(Outcome::Queried(NonceState::Unknown), Outcome::Failed),
+        }
     }
-    let nonces = replies.into_iter().map(|(_, reply)| match reply {
-        Reply::Nonce(nonce) => Some(*nonce),
-        _ => None,
-    });
-    nonces.collect::<Option<_>>().map_or(Outcome::Queried(NonceState::Unknown), Outcome::Fetched)
 }
