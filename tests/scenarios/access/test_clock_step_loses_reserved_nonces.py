@@ -1,7 +1,7 @@
 """Fault: the coordinator's system time steps forward by 6 s, or it is paused as long, while
 attempts with reserved nonces are in flight.
 
-Expected: all sessions are signed, since no signer restarts and the attempts' timeout is over 30 s.
+Expected: all sessions are signed, since no signer restarts and the calls' timeout is 20 s.
 With `--control`, the step or pause has 4 s.
 """
 
@@ -15,7 +15,7 @@ import pytest
 
 from support.api import count_answers, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import create_completions
+from support.channels import create_completions, watch_signatures
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.concurrency import start_thread, wait_until
@@ -49,11 +49,9 @@ def test_clock_step_loses_reserved_nonces(fault):
             except OSError:
                 return send_long_request(cluster, "PUT", path, bodies[index])
 
-        def count_reserved_nonces():
-            return read_metric(get_process(cluster, "b"), r'nestsig_issued_nonces.*"reserved"')
-
+        has_signed = watch_signatures(get_process(cluster, "b"), count=SESSION_COUNT)
         calls = [start_thread(sign_session, index) for index in range(SESSION_COUNT)]
-        require(wait_until(lambda: count_reserved_nonces() == 0, 5), "no attempt was sent")
+        require(wait_until(has_signed, 5), "no attempt was sent")
         if fault == "clock_step":
             jump_file.touch()
         else:

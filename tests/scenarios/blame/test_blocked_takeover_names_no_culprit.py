@@ -2,19 +2,18 @@
 signer `a` is then frozen. A client repeats the session on another coordinator with the default
 timeout.
 
-Expected: once the attempt's timeout of 8 s has passed, the takeover's check is refused, and a
-repeat names `a`. With `--control`, the coordinator has no peers.
+Expected: the first repeat names `a`. With `--control`, the coordinator has no peers.
 """
 
 from support.api import describe_answer, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import create_completions
+from support.channels import create_completions, watch_signatures
 from support.cluster import Cluster, write_small_topology
 from support.commands import run_command
 from support.concurrency import start_thread, wait_until
 from support.config import get_config_path
 from support.link_proxy import LinkProxy
-from support.processes import get_process, read_metric, restart_and_wait
+from support.processes import get_process, restart_and_wait
 
 PATH = "/v1/counterparty-sessions/s"
 COORDINATOR_COUNT = 1 if IS_CONTROL else 3
@@ -28,16 +27,8 @@ def test_blocked_takeover_names_no_culprit() -> None:
         restart_and_wait(cluster, coordinator)
         cluster.wait_until_signing("t")
         [body] = create_completions(cluster, 1)
-        signer, answers = get_process(cluster, "a"), []
-
-        def has_signed() -> bool:
-            return read_metric(signer, r'nestsig_issued_nonces.*kind="reserved"') == 0
-
-        def is_signer_named() -> bool:
-            answer = send_long_request(cluster, "PUT", PATH, body, COORDINATOR_COUNT - 1)
-            require("error" in answer, "the first attempt was recorded")
-            answers.append(describe_answer(answer))
-            return "a:refused" in answers[-1]
+        signer = get_process(cluster, "a")
+        has_signed = watch_signatures(signer)
 
         proxy.set_mode([link], "pass", 250)
         start_thread(cluster.send_request, "PUT", PATH, {**body, "timeout_ms": 4000})
@@ -45,5 +36,8 @@ def test_blocked_takeover_names_no_culprit() -> None:
         restart_and_wait(cluster, coordinator)
         proxy.set_mode([link], "pass")
         require(run_command("freeze", "--config", get_config_path(signer))[0] == 0, "no freeze")
-        is_named = wait_until(is_signer_named, 30)
-    check_promise(is_named, f"{answers=}")
+        answer = describe_answer(
+            send_long_request(cluster, "PUT", PATH, body, COORDINATOR_COUNT - 1)
+        )
+    require(answer != "signed", "the first attempt was recorded")
+    check_promise("a:refused" in answer, f"{answer=}")

@@ -1,9 +1,9 @@
 """A healthy node must not be blamed for its parent's pause.
 
 The signer `c` is paused for 0.3 s and makes one short call late. It then signs sessions again.
-Afterwards the first replica of its parent `outer` is paused, and sessions with nonces that this
-replica holds fail. They may name `outer`, but not `c`, which has been healthy since before they
-started. With --control `c` is never paused.
+Afterwards both replicas of its parent `outer` are paused, and sessions with reserved nonces fail.
+They may name `outer`, but not `c`, which has been healthy since before they started. With --control
+`c` is never paused.
 """
 
 import collections
@@ -16,7 +16,7 @@ from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread
-from support.processes import get_process, read_metric, suspend_process
+from support.processes import get_process, suspend_process
 
 
 def test_paused_group_blames_healthy_child():
@@ -27,10 +27,7 @@ def test_paused_group_blames_healthy_child():
             for index in range(9)
         ]
         signer = get_process(cluster, "c")
-        group = max(
-            cluster.find_processes("group", "outer"),
-            key=lambda p: read_metric(p, r'nestsig_issued_nonces.*kind="reserved"'),
-        )
+        replicas = cluster.find_processes("group", "outer")
         if not IS_CONTROL:
             suspend_process(signer)
             print(
@@ -44,7 +41,8 @@ def test_paused_group_blames_healthy_child():
                 "the tree did not sign after c resumed",
             )
             time.sleep(0.05)
-        suspend_process(group)
+        for replica in replicas:
+            suspend_process(replica)
         results = []
         for index, body in enumerate(bodies):
             results.append(
@@ -54,8 +52,8 @@ def test_paused_group_blames_healthy_child():
             )
             time.sleep(0.1)
         outcomes = collections.Counter(describe_answer(get_result()) for get_result in results)
-        os.kill(group["pid"], signal.SIGCONT)
+    require("signed" not in outcomes, f"{outcomes=}")
     check_promise(
         not any("outer/" in outcome for outcome in outcomes),
-        f"outcomes while only a replica of `outer` is paused: {dict(outcomes)}",
+        f"outcomes while only `outer` is paused: {dict(outcomes)}",
     )

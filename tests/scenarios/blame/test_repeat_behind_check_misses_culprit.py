@@ -1,4 +1,4 @@
-"""Expected: a repeat that waits for a session's check names the node that delays that check.
+"""Expected: a repeat that joins a waiting session names the node that delays that session.
 
 The signer `a` cannot reach the witness of a reserved nonce, and signs ordinary sessions through
 its other witness. A session with that nonce has a timeout of 20 s, and is repeated with 2 s.

@@ -10,12 +10,12 @@ from pathlib import Path
 
 from support.api import describe_answer
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import complete_session, create_completions
+from support.channels import complete_session, create_completions, watch_signatures
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread, wait_until
 from support.config import append_text, get_config_path
 from support.link_proxy import LinkProxy
-from support.processes import get_process, read_metric, restart_and_wait
+from support.processes import get_process, restart_and_wait
 
 
 def read_attempt_ids(process, message) -> set[str]:
@@ -35,9 +35,7 @@ def test_takeover_breaks_audit_join() -> None:
             restart_and_wait(cluster, process)
         cluster.wait_until_signing("t")
         [body] = create_completions(cluster, 1, timeout_ms=4000)
-
-        def has_signed() -> bool:
-            return read_metric(signer, r'nestsig_issued_nonces.*kind="reserved"') == 0
+        has_signed = watch_signatures(signer)
 
         proxy.set_mode([link], "pass", 300)
         start_thread(cluster.send_request, "PUT", "/v1/counterparty-sessions/s", body)

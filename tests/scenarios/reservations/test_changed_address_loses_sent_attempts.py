@@ -2,26 +2,24 @@
 reserved nonce is in transit to the signer `e` below it. The old address keeps working.
 
 Expected: changing an address loses no reservation, so the session is signed. Revoking the child's
-key still closes the old link, and so loses the attempt. The approver only orders the events. With
-`--control`, the reload changes nothing.
+key closes both links, so the session gets no signature, and still no loss. With `--control`, the
+reload changes nothing.
 """
 
-import threading
 from pathlib import Path
 
 import pytest
 
-from support.api import describe_answer
-from support.approvers import start_approver
+from support.api import describe_answer, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import complete_session, create_completions
+from support.channels import count_states, create_completions, watch_signatures
 from support.cluster import Cluster, write_small_topology
 from support.commands import run_setup_command
 from support.concurrency import start_thread, wait_until
 from support.link_proxy import LinkProxy
-from support.processes import get_process, read_metric, reload_process, set_policy
+from support.processes import get_process, read_metric, reload_process
 
-RESERVED_NONCES = r'nestsig_issued_nonces.*kind="reserved"'
+SESSION_PATH = "/v1/counterparty-sessions/payment"
 
 
 def revoke_child(parent: dict, child: dict) -> None:
@@ -46,20 +44,10 @@ def test_changed_address_loses_sent_attempts(
         link = proxy.route_child(get_process(cluster, "inner"), get_process(cluster, "e"))
         cluster.wait_until_signing("t")
         [body] = create_completions(cluster, 1, timeout_ms=20000)
-        first_call = threading.Lock()
-
-        def approve_request(_) -> bool:
-            # The check's reply passes, and the attempt that follows it waits in the proxy.
-            if first_call.acquire(blocking=False):
-                proxy.set_mode([link], "hold-up")
-            return True
-
-        server, policy = start_approver(cluster, approve_request)
-        set_policy(get_process(cluster, "e"), policy + "\ntimeout_ms = 10000")
-        join_session = start_thread(complete_session, cluster, "payment", body)
-        signer = get_process(cluster, "d")
-        has_signed = wait_until(lambda: read_metric(signer, RESERVED_NONCES) == 0, 10)
-        require(has_signed, "the attempt has not reached `d`")
+        has_signed = watch_signatures(get_process(cluster, "d"))
+        proxy.set_mode([link], "hold-up")
+        join_session = start_thread(send_long_request, cluster, "PUT", SESSION_PATH, body)
+        require(wait_until(has_signed, 10), "the attempt has not reached `d`")
         if IS_CONTROL:
             require(reload_process(parent), "the reload failed")
         else:
@@ -68,5 +56,9 @@ def test_changed_address_loses_sent_attempts(
             revoke_child(parent, get_process(cluster, child_name))
         proxy.set_mode([link], "pass")
         answer = describe_answer(join_session())
-        server.stop(0)
-    check_promise(answer.startswith("nonce_lost" if is_revoked else "signed"), f"{answer=}")
+        [state] = count_states(cluster, ["n0"])
+    if is_revoked:
+        is_unsigned = answer.startswith(("failed", "outcome_unknown"))
+        check_promise(is_unsigned and state != "lost", f"{answer=}, {state=}")
+    else:
+        check_promise(answer == "signed", f"{answer=}")

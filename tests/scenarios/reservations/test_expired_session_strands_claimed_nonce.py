@@ -2,7 +2,7 @@
 expired.
 
 PostgreSQL delays writes for 2.5 s, as a `CREATE INDEX` does, so that 5 sessions claim their nonces
-too late to send them, and answer `outcome_unknown`. The client returns after `retention_s`, repeats
+after their deadline, and answer `outcome_unknown`. The client returns after `retention_s`, repeats
 each session and releases each nonce. No signer may then hold a reservation. With `--control`, the
 session IDs are no UUIDv7s and do not expire.
 """

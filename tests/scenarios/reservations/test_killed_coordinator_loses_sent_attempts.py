@@ -8,11 +8,11 @@ import pytest
 
 from support.api import count_answers
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import complete_session, create_completions
+from support.channels import complete_session, create_completions, watch_signatures
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread, wait_until
 from support.link_proxy import LinkProxy
-from support.processes import get_process, read_metric, restart_and_wait
+from support.processes import get_process, restart_and_wait
 
 SESSION_COUNT = 5
 
@@ -26,10 +26,7 @@ def test_killed_coordinator_loses_sent_attempts(coordinator_count: int) -> None:
         restart_and_wait(cluster, coordinator)
         cluster.wait_until_signing("t")
         bodies = create_completions(cluster, SESSION_COUNT, timeout_ms=4000)
-
-        def has_signed() -> bool:
-            signer = get_process(cluster, "a")
-            return read_metric(signer, r'nestsig_issued_nonces.*kind="reserved"') < SESSION_COUNT
+        has_signed = watch_signatures(get_process(cluster, "a"))
 
         proxy.set_mode([link], "pass", 150)
         for index, body in enumerate(bodies):

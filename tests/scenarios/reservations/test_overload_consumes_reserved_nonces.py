@@ -20,7 +20,7 @@ from support.commands import REPOSITORY
 pytestmark = pytest.mark.under_load
 
 RATE = 50 if IS_CONTROL else 4000
-# On a slow core, the checks of RATE alone can exceed its capacity, so that no attempt is sent.
+# On a slow core, RATE can exceed its capacity so far that no session is signed.
 FALLBACK_RATES = (1200, 400, 120)
 
 

@@ -11,11 +11,11 @@ import signal
 
 from support.api import describe_answer, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import complete_session, count_states, create_completions
+from support.channels import complete_session, count_states, create_completions, watch_signatures
 from support.cluster import Cluster, write_small_topology
 from support.concurrency import start_thread, wait_until
 from support.link_proxy import LinkProxy
-from support.processes import get_process, read_metric, restart_and_wait, suspend_process
+from support.processes import get_process, restart_and_wait, suspend_process
 
 PATH = "/v1/counterparty-sessions/s"
 
@@ -28,9 +28,7 @@ def test_silence_at_takeover_loses_reservation() -> None:
         cluster.wait_until_signing("t")
         [body] = create_completions(cluster, 1, timeout_ms=4000)
         signer = get_process(cluster, "a")
-
-        def has_signed() -> bool:
-            return read_metric(signer, r'nestsig_issued_nonces.*kind="reserved"') == 0
+        has_signed = watch_signatures(signer)
 
         proxy.set_mode([link], "pass", 250)
         start_thread(cluster.send_request, "PUT", PATH, body)

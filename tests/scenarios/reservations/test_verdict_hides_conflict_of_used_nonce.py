@@ -1,9 +1,10 @@
 """A session with a released or consumed nonce must not be recorded as `failed`: it is a `conflict`,
 and its ID stays unused.
 
-The signer `b` is paused, and 100 sessions with reserved nonces wait for it. Two further
-sessions name a released nonce and one that a signed or pending session has consumed. After `b` has
-resumed, their repeats must answer `conflict`. With `--control`, only 2 sessions wait.
+The signer `b` is paused, and 100 sessions with reserved nonces wait for it. Two further sessions
+name released nonces: an unused one, and one that a signed session has consumed or a pending one has
+bound. After `b` has resumed, their repeats must answer `conflict`. With `--control`, only 2
+sessions wait.
 """
 
 import os
@@ -14,10 +15,10 @@ import pytest
 
 from support.api import describe_answer, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
-from support.channels import create_completions
+from support.channels import create_completions, watch_signatures
 from support.cluster import create_two_signer_cluster
 from support.concurrency import start_thread, wait_until
-from support.processes import get_process, read_metric, suspend_process
+from support.processes import get_process, suspend_process
 from support.tcp_proxy import insert_proxies
 
 
@@ -26,30 +27,21 @@ def test_verdict_hides_conflict_of_used_nonce(first_session):
     def send_session(session_id, body):
         return send_long_request(cluster, "PUT", f"/v1/counterparty-sessions/{session_id}", body)
 
-    def count_held_nonces():
-        return read_metric(get_process(cluster, "a"), r'nestsig_issued_nonces.*kind="reserved"')
-
-    def is_consumed():
-        path = f"/v1/nonces/{consumed_body['nonce_id']}?timeout_ms=100"
-        return cluster.send_request("GET", path).get("state") == "consumed"
-
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [proxy] = insert_proxies(get_process(cluster, "coordinator"), "b")
         cluster.wait_until_signing("t")
         released_body, consumed_body, short_body, *bodies = create_completions(
             cluster, 4 if IS_CONTROL else 102
         )
-        held_count = count_held_nonces()
-        # With a delay, `b` is paused after the claim and before the signing request arrives.
+        has_signed = watch_signatures(get_process(cluster, "a"))
+        # With a delay, `b` is paused before the signing request arrives.
         proxy.one_way_delay_s = 0.3 if first_session == "pending" else 0
         join_first = start_thread(send_session, "first", consumed_body)
         if first_session == "signed":
             join_first()
-        # `a` signs just after the claim. A query would wait for `b`, and use up half of the delay.
-        has_signed = wait_until(lambda: count_held_nonces() < held_count, 5, interval_s=0.005)
+        require(wait_until(has_signed, 5, interval_s=0.005), "`a` has not signed")
         suspend_process(get_process(cluster, "b"))
         proxy.one_way_delay_s = 0
-        require(has_signed and wait_until(is_consumed, 5), "the first session has no claim")
         # This session expires first, which yields a verdict on `b`.
         joiners = [join_first, start_thread(send_session, "short", short_body)]
         time.sleep(0.2)
@@ -62,7 +54,8 @@ def test_verdict_hides_conflict_of_used_nonce(first_session):
             cluster.send_request("DELETE", f"/v1/nonces/{body['nonce_id']}").get("state")
             for body in (released_body, consumed_body)
         ]
-        require(states == ["released", "consumed"], f"the releases answer {states}")
+        expected_states = ["released", "consumed" if first_session == "signed" else "released"]
+        require(states == expected_states, f"the releases answer {states}")
         sessions = {"with-released": released_body, "with-consumed": consumed_body}
         for join in [
             start_thread(send_session, *session) for session in sessions.items()

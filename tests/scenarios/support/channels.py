@@ -7,6 +7,7 @@ from support import musig
 from support.api import get_error_code, send_long_request
 from support.assertions import require
 from support.concurrency import wait_until
+from support.processes import read_metric
 
 
 def reserve_nonce(cluster, nonce_id, coordinator=0, **fields):
@@ -44,6 +45,21 @@ def count_states(cluster, nonce_ids, coordinator=0):
     body = {"nonces": [{"nonce_id": nonce_id} for nonce_id in nonce_ids]}
     results = cluster.send_request("POST", "/v1/nonce-batches/query", body, coordinator)["results"]
     return collections.Counter(result.get("state") or get_error_code(result) for result in results)
+
+
+def count_reserved_nonces(process):
+    """Return the reservations of a signer or group, including those whose reply it keeps."""
+    return read_metric(process, r'nestsig_issued_nonces.*kind="reserved"')
+
+
+def watch_signatures(*signers, count=1):
+    """Return a predicate for whether each of `signers` has sent `count` further signatures."""
+
+    def count_signatures(signer):
+        return read_metric(signer, "nestsig_signer_partial_signatures_total")
+
+    targets = [(signer, count_signatures(signer) + count) for signer in signers]
+    return lambda: all(count_signatures(signer) >= target for signer, target in targets)
 
 
 def get_epoch(cluster, tree, coordinator=0):
