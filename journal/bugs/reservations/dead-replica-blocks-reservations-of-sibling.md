@@ -9,6 +9,6 @@
 
 **Cause** Not traced. The dependence on the timeout suggests that the waiting sessions exhaust a limit which both replicas share.
 
-**Fix** It is **open**, until the path of reserved nonces is redesigned.
+**Fix** A session no longer checks its nonce. Its attempt fails at once if the holder is disconnected, and it then waits in a fetch, without a slot.
 
-**Tests** The scenario, which uses 5 s and is expected to fail.
+**Tests** The scenario, which uses 5 s.

@@ -12,7 +12,7 @@ import time
 import pytest
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.musig import Counterparty
 from support.processes import get_process, read_metric
@@ -72,7 +72,6 @@ async def run_sessions(cluster):
         )
 
 
-@known_issue
 @pytest.mark.under_load
 def test_dead_replica_blocks_reservations_of_sibling() -> None:
     with create_two_signer_cluster("--signer-replicas", 2, "--allow-counterparty") as cluster:
