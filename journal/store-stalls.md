@@ -68,7 +68,23 @@ A store on tmpfs was filled on other cores meanwhile.
 Neither change helps alone, because each cause delays more than 1% of the records. p50 is 5.7 to 7.2 ms in all runs.
 
 With a log retention of 8 s and a purge delay of 3 s, for 20 s, p99 fell from 78 to 17 ms and the bytes from 1,198 to 695. That is one run
-of each. From here on, the new code ran with `strict_bytes_per_sync` unless stated.
+of each. That run, and those with 100 million records and with retention, had `strict_bytes_per_sync` on.
+
+## Signing at 100,000 sessions/s
+
+The target is 60 s with p99 within 100 ms, on two signers and three coordinators. **It is not shown.** These runs kept about 20 of the 32
+threads busy, and the host withheld CPU time. Each run with steal time of 15% or more left sessions unsigned, so they do not rank the versions.
+
+| Version, in run order | Seconds | Steal time | p50, p99, ms | Signed per second |
+|---|---|---|---|---|
+| Baseline | 20 | 3% | 58, 133 | All |
+| Now | 20 | 15% | 53, unsigned | 86,291 |
+| Baseline | 20 | 21% | 633, unsigned | 75,483 |
+| Now | 20 | 8% | 69, 209 | All |
+| Baseline | 20 | 5% | 66, 155 | All |
+| Now | 60 | 15% | 116, unsigned | 79,571 |
+
+Steal time was not sampled by the second, so another cause is not excluded. `benchmarks/run.py store-rate` offers this load.
 
 ## Roofline
 
