@@ -49,6 +49,7 @@ Reserved nonces, their quotas and their release.
 - [A paused coordinator blamed a healthy child](paused-coordinator-blames-healthy-child.md)
 - [A peer that lacked the holder's address confirmed a cancellation](peer-checkpoint-leaks-quota.md)
 - [A burst of queries destroyed other reservations](query-burst-consumes-other-reservations.md)
+- [A query waits for a paused replica of a group](query-waits-for-paused-group.md)
 - [Reservations failed before the quota alert fired](quota-alert-misses-refusals.md)
 - [One refusal sent reservations to a cordoned replica](refusal-sends-reservations-to-cordoned-replica.md)
 - [Refused reservations answered `outcome_unknown`](refused-reservations-are-late.md)

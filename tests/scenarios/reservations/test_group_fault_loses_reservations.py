@@ -1,9 +1,9 @@
 """The replica of a group that has issued the reservations is killed, restarted or paused, while
-sessions use them.
+sessions and queries use them.
 
 Expected: a group only caches its part of a reservation, so every session is signed by its first
-call, within the default timeout of 2 s. Once the unused reservations are released and the replica
-runs again, no node holds one. With `--control`, there is no fault.
+call, within the default timeout of 2 s, and the unused reservations are `live`. Once those are
+released and the replica runs again, no node holds one. With `--control`, there is no fault.
 """
 
 import os
@@ -55,17 +55,18 @@ def test_group_fault_loses_reservations(group_name: str, fault: str) -> None:
             if fault == "restart":
                 cluster.restart_process(holder)
 
-        joins = []
+        unused_ids, joins = nonce_ids[SESSION_COUNT:], []
         for index, nonce_id in enumerate(completions):
             joins.append(start_thread(run_session, nonce_id))
-            if index == SESSIONS_BEFORE_FAULT and not IS_CONTROL:
-                inject_fault()
+            if index == SESSIONS_BEFORE_FAULT:
+                if not IS_CONTROL:
+                    inject_fault()
+                join_query = start_thread(count_states, cluster, unused_ids)
             time.sleep(SESSION_INTERVAL_S)
         answers = count_answers(join() for join in joins)
         check_promise(answers == {"signed": SESSION_COUNT}, f"{answers=}")
 
-        unused_ids = nonce_ids[SESSION_COUNT:]
-        states = count_states(cluster, unused_ids)
+        states = join_query()
         check_promise(states == {"live": UNUSED_COUNT}, f"the unused reservations are {states}")
         releases = count_answers(
             cluster.send_request("DELETE", f"/v1/nonces/{nonce_id}") for nonce_id in unused_ids

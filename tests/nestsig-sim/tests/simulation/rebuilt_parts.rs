@@ -60,6 +60,23 @@ fn sibling_signs_within_the_deadline_for_a_stopped_or_silent_group() {
 }
 
 #[test]
+fn sibling_answers_a_query_for_a_stopped_or_silent_group() {
+    for fault in [Fault::Crash, Fault::Pause, Fault::Partition] {
+        for name in GROUPS {
+            let simulation = &mut start_simulation(create_replicated_spec());
+            simulation.run_for(Duration::from_secs(1));
+            let nonce_ids = ["before-silence", "during-silence"];
+            nonce_ids.iter().for_each(|id| drop(create_reserved_session(simulation, id)));
+            simulation.inject_fault(name, 0, fault);
+            for nonce_id in nonce_ids {
+                let state = query_state(simulation, 0, nonce_id);
+                assert_eq!(state, ReservationState::Live, "{fault:?} of {name}: {nonce_id}");
+            }
+        }
+    }
+}
+
+#[test]
 fn crash_of_a_group_at_any_step_of_a_session_loses_no_signature() {
     for (spec, name) in [(create_spec(), "region"), (create_replicated_spec(), "team")] {
         for delay_us in (0..12_000).step_by(400) {

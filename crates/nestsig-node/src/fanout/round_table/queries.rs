@@ -7,7 +7,7 @@ use nestsig_wire::{Capabilities, NonceState, ParentRecord};
 
 use super::{Children, RoundKind, RoundTable, create_request_header};
 use crate::fanout::round::Reply;
-use crate::fanout::{ChildNonce, RoundHeader};
+use crate::fanout::{ChildNonce, ReplicaSet, RoundHeader};
 
 impl<T> RoundTable<T> {
     /// Asks the likely holder of each of the reserved `nonces` whether it has its part. Only a fetch asks the others.
@@ -26,7 +26,8 @@ impl<T> RoundTable<T> {
         for nonce in nonces.iter().filter(|nonce| !self.single_use.contains_nonce(replicas, nonce))
         {
             let peer = replicas.find_holder(nonce);
-            let can_ask = replicas[peer].is_connected();
+            let can_ask =
+                replicas[peer].is_connected() && !is_silent_beside_sibling(replicas, peer);
             replies.push((
                 peer,
                 if can_ask { Reply::Pending } else { Reply::State(NonceState::Unknown) },
@@ -43,6 +44,18 @@ impl<T> RoundTable<T> {
         if round.missing_count == 0 {
             self.finish_round(now, children, request_id, None);
         }
+    }
+
+    /// Ends each query that waits for a silent replica, which leaves a fetch the time to ask its sibling.
+    pub(in crate::fanout) fn end_silent_queries(&mut self, now: Instant, children: &mut Children) {
+        let replicas = &children.replicas;
+        let rounds = self.rounds.iter().filter(|(_, round)| {
+            matches!(round.kind, RoundKind::Query { .. })
+                && round.list_missing_peers().any(|peer| is_silent_beside_sibling(replicas, peer))
+        });
+        let mut round_ids = Vec::from_iter(rounds.map(|(round_id, _)| *round_id));
+        round_ids.sort_unstable();
+        round_ids.into_iter().for_each(|round_id| self.finish_round(now, children, round_id, None));
     }
 
     /// Asks `peer` which node delays the attempt of `header`. The round fails with that node, and a replica that
@@ -68,4 +81,9 @@ impl<T> RoundTable<T> {
             self.finish_round(now, children, request_id, None);
         }
     }
+}
+
+/// Returns whether `peer` is silent, and another replica of its child is not.
+fn is_silent_beside_sibling(replicas: &ReplicaSet, peer: PeerId) -> bool {
+    replicas.is_silent(peer) && !replicas.is_child_silent(peer)
 }
