@@ -12,7 +12,9 @@ use nestsig_client::{Client, ClusterFile, Process};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
-use crate::process::{DevUp, Environment, get_log_path, is_stopped, send_signal, spawn_with_log};
+use crate::process::{
+    DevUp, Environment, get_log_path, pause_process, send_signal, spawn_with_log,
+};
 use crate::{fetch_text, run_command, sum_metric, wait_until};
 
 const LOG_TAIL_LINE_COUNT: usize = 8;
@@ -141,9 +143,7 @@ impl Cluster {
 
     /// Sends SIGSTOP and waits until every thread of the process has stopped.
     pub async fn pause_process(&self, name: &str, replica: usize) -> Result<()> {
-        let pid = self.get_pid(name, replica)?;
-        send_signal(pid, Signal::SIGSTOP)?;
-        wait_until("the process has stopped", || async { is_stopped(pid) }).await
+        pause_process(self.get_pid(name, replica)?).await
     }
 
     /// Sends SIGCONT.

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 pub use cluster::Cluster;
 pub use metrics::{fetch_text, sum_metric};
 pub use nix::sys::signal::Signal;
+pub use process::pause_process;
 
 /// Far above any expected wait, so that a loaded machine does not fail a test.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(150);

@@ -76,7 +76,13 @@ pub(crate) fn send_signal(pid: u32, signal: Signal) -> Result<()> {
         .with_context(|| format!("cannot send {signal} to process {pid}"))
 }
 
-pub(crate) fn is_stopped(pid: u32) -> bool {
+/// Sends SIGSTOP to `pid`, and waits until every thread of that process has stopped.
+pub async fn pause_process(pid: u32) -> Result<()> {
+    send_signal(pid, Signal::SIGSTOP)?;
+    crate::wait_until("the process has stopped", || async { is_stopped(pid) }).await
+}
+
+fn is_stopped(pid: u32) -> bool {
     let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     threads.all(|thread| {
         fs::read_to_string(thread.path().join("status"))

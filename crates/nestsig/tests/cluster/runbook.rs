@@ -53,7 +53,8 @@ async fn assert_repeat_keeps_records(deployment: &mut Deployment, heading: &str)
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn owners_handle_a_slow_leaf_a_full_disk_and_a_stolen_key() {
     let (mut deployment, client) = start_deployment().await;
-    deployment.workspace.run_script("bob", "kill -STOP $(cat signer.pid)").unwrap();
+    let pid = deployment.workspace.run_script("bob", "cat signer.pid").unwrap();
+    nestsig_harness::pause_process(pid.trim().parse().unwrap()).await.unwrap();
     assert_culprit(&sign_expecting_failure(&client, "custody").await, "compliance/bob", "timeout");
     let output = deployment.run_blocks(RUNBOOK, "A slow leaf");
     assert!(output.contains(r#"{culprit="compliance/bob",reason="timeout"} 1"#), "{output}");

@@ -58,14 +58,11 @@ impl Case<'_> {
                 ensure!(!self.has_lasting_outage(), "the outage must be recorded as a failure");
                 let is_cause = |fault: &Fault| fault.role != Role::Coordinator;
                 ensure!(
-                    self.may_have_fault(self.get_final_period(), is_cause)
-                        || self.may_await_other_run(),
+                    self.may_have_fault(self.get_final_period(), is_cause),
                     "every fault ended over {RECOVERY_MS} ms before the answer"
                 );
             }
-            Some("outcome_unknown") => {
-                ensure!(self.may_await_other_run(), "a coordinator and the store were available")
-            }
+            Some("outcome_unknown") => bail!("a coordinator and the store were available"),
             _ => {}
         }
         Ok(())
@@ -86,12 +83,7 @@ impl Case<'_> {
     /// Returns whether a culprit was down for long enough to be silent, and until the answer.
     fn has_lasting_outage(&self) -> bool {
         let call = self.call;
-        // An attempt that was sent before the outage has its own timeout.
-        let latest_start_ms = match call.kind == CallKind::Sign && call.nonce_id.is_some() {
-            true => self.first_start_ms,
-            false => call.get_end_ms(),
-        }
-        .min(call.get_end_ms() - DETECTION_MS - self.starved_ms);
+        let latest_start_ms = call.get_end_ms() - DETECTION_MS - self.starved_ms;
         let is_lasting = |fault: &Fault| {
             call.culprits.iter().any(|culprit| culprit.path.last() == Some(&fault.name))
                 && (fault.down_ms.as_ref()).is_some_and(|down| {
@@ -166,21 +158,5 @@ impl Case<'_> {
                 self.is_outage_of_only_coordinator(fault)
                     || uses_reservation && fault.role == Role::Coordinator
             })
-    }
-
-    /// Returns whether the call may wait for an attempt of another coordinator, which a fault delays.
-    fn may_await_other_run(&self) -> bool {
-        let call = self.call;
-        let is_repeat = self.first_start_ms < call.start_ms;
-        // A coordinator's own pause, however short, makes no child late.
-        let has_coordinator_fault =
-            self.may_have_fault(self.get_final_period(), |fault| fault.role == Role::Coordinator);
-        self.setup.is_redundant
-            && call.kind == CallKind::Sign
-            && call.nonce_id.is_some()
-            && (self.may_be_interrupted()
-                || self.may_have_fault(self.get_final_period(), |fault| {
-                    fault.is_outage() && (is_repeat || has_coordinator_fault)
-                }))
     }
 }

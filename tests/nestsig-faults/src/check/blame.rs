@@ -6,14 +6,12 @@ use nestsig_client::{Culprit, Role};
 
 use super::case::Case;
 use super::timeline::{
-    ATTEMPT_TIMEOUT_MS, HEARTBEAT_TIMEOUT_MS, LEVEL_MARGIN_MS, LINK_TIMEOUT_MS, Period, RECOVERY_MS,
+    HEARTBEAT_TIMEOUT_MS, LEVEL_MARGIN_MS, LINK_TIMEOUT_MS, Period, RECOVERY_MS,
 };
 use crate::history::{CallKind, Fault, FaultKind};
 
 /// How long an invalid reply counts against its sender.
 const QUARANTINE_MS: f64 = 2000.0;
-/// How often a coordinator traces an attempt with a reserved nonce.
-const TRACE_INTERVAL_MS: f64 = 1000.0;
 
 impl Case<'_> {
     /// Checks the culprits of any answer but the repeat of a recorded one.
@@ -60,44 +58,28 @@ impl Case<'_> {
             bail!("the session has no reserved nonce");
         }
         for Culprit { path, reason, .. } in &self.call.culprits {
-            let is_listed = match path.last() {
-                // The attempt has consumed the other parts. The check of blame covers the reason.
-                Some(_) if reason == "invalid_partial_signature" => true,
-                Some(name) if reason != "interrupted" => self.may_lose_part(name),
-                _ => self.may_be_interrupted(),
-            };
-            ensure!(is_listed, "no holder restarted, and nothing interrupted the attempt");
+            ensure!(
+                path.last().is_some_and(|name| self.may_lose_part(name)),
+                "neither the signer {path:?} nor its witness restarted"
+            );
+            ensure!(
+                reason != "interrupted" || self.may_be_interrupted(),
+                "no coordinator stopped between the claim and the outcome"
+            );
         }
         Ok(())
     }
 
-    /// Returns whether the session has failed in its check, which leaves the reservation as it was.
-    pub(super) fn has_failed_check(&self) -> bool {
-        let is_silent_holder = |Culprit { path, reason, .. }: &Culprit| {
-            reason == "timeout" && path.last().is_some_and(|name| !self.may_lose_part(name))
-        };
-        self.is_new_outcome
-            && self.call.error_code.as_deref() == Some("failed")
-            && self.call.get_end_ms() < self.first_start_ms + ATTEMPT_TIMEOUT_MS
-            && self.call.culprits.iter().all(is_silent_holder)
-    }
-
-    /// Returns whether a coordinator's outage may have delayed the call, or a reserved nonce's failover or takeover.
+    /// Returns whether a coordinator's outage may have delayed the call, or a reserved nonce's failover.
     fn may_lack_time(&self) -> bool {
         let is_outage = |fault: &Fault| fault.role == Role::Coordinator && fault.is_outage();
-        let (final_start_ms, end_ms) = self.get_final_period().into_inner();
-        let may_take_over = self.first_start_ms + ATTEMPT_TIMEOUT_MS <= end_ms;
-        // The latest trace may have found the links of a new coordinator closed.
-        let has_recent_outage =
-            self.may_have_fault(final_start_ms - TRACE_INTERVAL_MS..=end_ms, is_outage);
         self.may_lack_coordinator()
             || self.call.nonce_id.is_some()
-                && (self.may_be_interrupted() && (may_take_over || has_recent_outage)
-                    || self.may_have_fault(self.get_final_period(), is_outage))
+                && self.may_have_fault(self.get_final_period(), is_outage)
     }
 
-    /// Returns whether the latest report on a reserved nonce may have had too little time. Its attempt is traced
-    /// once per second, and its check is repeated after a new link or a witness's silence.
+    /// Returns whether the last attempt with a reserved nonce may have had too little time for a report. One
+    /// starts after each new link, and at the end of the wait for a stopped holder or a silent witness.
     fn may_await_report(&self) -> bool {
         let period = self.get_final_period();
         let is_cause = |fault: &Fault| {
@@ -162,24 +144,17 @@ impl Case<'_> {
         self.call.nonce_id.is_some() || self.call.kind == CallKind::Lookup
     }
 
-    /// Returns whether the node `name` or its witness restarted, or a pause ended the session's attempt.
+    /// Returns whether the signer `name` or its witness restarted. A group rebuilds its part.
     fn may_lose_part(&self, name: &str) -> bool {
         // A signer notices its witness's restart only when it has reconnected.
         let lifetime = self.reserved_ms - RECOVERY_MS..=self.call.get_end_ms();
-        let has_restarted = self.may_have_fault(self.reserved_ms..=*lifetime.end(), |fault| {
-            fault.is_stop() && fault.name == name
-        }) || self
-            .may_have_fault(lifetime, |fault| fault.is_stop() && fault.is_witness_of(name));
-        has_restarted
-            || self.starved_ms >= LINK_TIMEOUT_MS
-            || self.may_have_fault(self.get_session_period(), |fault| {
-                fault.name == name && fault.is_pause_of(LINK_TIMEOUT_MS - self.starved_ms)
-                    || fault.is_witness_of(name) && fault.is_pause_of(ATTEMPT_TIMEOUT_MS)
-            })
+        self.may_have_fault(self.reserved_ms..=*lifetime.end(), |fault| {
+            fault.is_stop() && fault.role == Role::Signer && fault.name == name
+        }) || self.may_have_fault(lifetime, |fault| fault.is_stop() && fault.is_witness_of(name))
     }
 
     /// Returns whether a coordinator stopped, or was paused until its links closed, during the session.
-    pub(super) fn may_be_interrupted(&self) -> bool {
+    fn may_be_interrupted(&self) -> bool {
         self.starved_ms >= LINK_TIMEOUT_MS
             || self.may_have_fault(self.get_session_period(), |fault| {
                 fault.role == Role::Coordinator

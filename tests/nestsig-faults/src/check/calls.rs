@@ -5,7 +5,7 @@ use rayon::prelude::*;
 use super::case::{Case, Setup};
 use super::reservations::Reservations;
 use super::retention::{Expiries, Retention};
-use super::sessions::Sessions;
+use super::sessions::{Fingerprint, Sessions, compute_fingerprint};
 use super::signatures::verify_result;
 use super::{Check, Report, Timeline, Topology};
 use crate::history::{Call, CallKind};
@@ -16,6 +16,8 @@ pub struct CallChecker<'a> {
     sessions: Sessions,
     reservations: Reservations,
     expiries: Expiries,
+    /// Violations by lost reservations, unless a competing request that is still in progress explains them.
+    suspected_losses: Vec<(Fingerprint, Check, String)>,
     report: Report,
 }
 
@@ -27,6 +29,7 @@ impl<'a> CallChecker<'a> {
             sessions: Sessions::default(),
             reservations: Reservations::default(),
             expiries: Expiries::default(),
+            suspected_losses: Vec::new(),
             report: Report::default(),
         }
     }
@@ -76,8 +79,7 @@ impl<'a> CallChecker<'a> {
                 starved_ms: 0.0,
                 final_delay_ms: 0.0,
             };
-            let has_failed_check = case.has_failed_check() && case.with_stalls().has_failed_check();
-            let agreement = self.reservations.check_call(call, has_failed_check);
+            let agreement = self.reservations.check_call(call);
             record_result(Check::Durability, durability.and(agreement));
             let timed_checks: [(_, fn(&Case) -> _); 4] = [
                 (Check::Reservation, |case| case.check_loss()),
@@ -89,6 +91,14 @@ impl<'a> CallChecker<'a> {
                 match run_check(&case) {
                     Err(error) if run_check(&case.with_stalls()).is_ok() => {
                         starved.push((check, describe_error(error)))
+                    }
+                    Err(error)
+                        if matches!(check, Check::Reservation | Check::Blame)
+                            && call.kind != CallKind::Reserve
+                            && call.error_code.as_deref() == Some("nonce_lost") =>
+                    {
+                        let session = compute_fingerprint(&call.session_id);
+                        self.suspected_losses.push((session, check, describe_error(error)))
                     }
                     result => record_result(check, result),
                 }
@@ -111,6 +121,12 @@ impl<'a> CallChecker<'a> {
         let reservation_answers = self.reservations.find_unexplained_answers(&self.sessions);
         for description in self.sessions.find_unexplained_answers().chain(reservation_answers) {
             self.report.add_violation(Check::Durability, description.into());
+        }
+        let competing_sessions = self.reservations.list_competing_sessions();
+        for (session, check, description) in self.suspected_losses {
+            if !competing_sessions.contains(&session) {
+                self.report.add_violation(check, description);
+            }
         }
         for description in self.expiries.find_unexplained_answers() {
             self.report.add_violation(Check::Retention, description.into());

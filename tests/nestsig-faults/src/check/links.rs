@@ -9,6 +9,9 @@ use sha2::{Digest, Sha256};
 
 use super::{Check, Report};
 
+/// The request ID, the timeout, the attempt ID and the tree's key.
+const HEADER_SIZE: usize = 61;
+
 /// The types of records that a signer or group sends to its parent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -22,6 +25,8 @@ pub enum ChildRecordType {
     Notice,
     Announcement,
     Loss,
+    Page,
+    Relist,
 }
 
 /// The captured records of all processes of one node.
@@ -29,7 +34,7 @@ pub enum ChildRecordType {
 pub struct Traffic {
     /// Signing requests received.
     pub sign_request_count: u64,
-    /// Partial signatures and nonces sent again on request. They are not in `sent_counts`.
+    /// Replies to a `Repeat`, and nonces sent again for a `Fetch`. They are not in `sent_counts`.
     pub repeated_reply_count: u64,
     /// Records sent. Each had the documented size of its type.
     pub sent_counts: BTreeMap<ChildRecordType, u64>,
@@ -49,11 +54,16 @@ pub(super) struct ProcessState {
     unused_nonce_ids: HashSet<u128>,
     /// Issued nonces that a signing request has named, each with the digest of its first partial signature.
     used_nonces: HashMap<u128, Option<[u8; 32]>>,
-    /// The nonces that a takeover's check has named, so that their kept reply may be sent again.
-    taken_over_nonce_ids: HashSet<u128>,
-    /// By link and request ID, the nonce of each unanswered request that may get a partial signature, and
-    /// whether that request was the first to name it.
-    pending_requests: HashMap<(u64, u64), (u128, bool)>,
+    /// The digest of the reply that issued each reserved nonce.
+    reserved_nonces: HashMap<u128, [u8; 32]>,
+    /// The reserved nonces that a signing request has bound, and that no release has named.
+    bound_nonce_ids: HashSet<u128>,
+    /// The link and request ID of each unanswered request for a new reserved nonce.
+    reserve_requests: HashSet<(u64, u64)>,
+    /// The link and request ID of each `Fetch`.
+    fetch_requests: HashSet<(u64, u64)>,
+    /// By link and request ID, the nonce of each unanswered request that may get a partial signature.
+    pending_requests: HashMap<(u64, u64), u128>,
     /// The digest of the partial signature or nonce that answered each link and request ID.
     replies: HashMap<(u64, u64), [u8; 32]>,
     /// The unanswered `Repeat` records for each link and request ID.
@@ -68,6 +78,12 @@ impl ProcessState {
         first_digest.is_some_and(|first_digest| *first_digest.get_or_insert(digest) == digest)
     }
 
+    /// Returns whether `reply`, which starts with a nonce ID, equals the one that issued a reserved nonce.
+    fn has_issued_reserved_nonce(&self, reply: &[u8]) -> bool {
+        let digest = self.reserved_nonces.get(&{ reply }.get_u128());
+        digest.is_some_and(|digest| digest[..] == Sha256::digest(reply)[..])
+    }
+
     /// Returns whether `reply` answered `request` before, and the parent asked for it again.
     fn consume_repeat(&mut self, request: (u64, u64), reply: [u8; 32]) -> bool {
         self.replies.insert(request, reply) == Some(reply)
@@ -80,7 +96,7 @@ impl ProcessState {
 /// The state of one node, over all its replicas and restarts.
 ///
 /// If no public nonce is issued twice, and all partial signatures under one nonce are equal byte for byte,
-/// no secret nonce signs twice. Only the first request that names a nonce gets one, or a takeover's.
+/// no secret nonce signs twice. Only the first request that names a pooled nonce gets one.
 #[derive(Default)]
 pub(super) struct NodeState {
     pub(super) is_signer: bool,
@@ -102,31 +118,39 @@ impl NodeState {
             let remaining_size = match record_type {
                 1 => frame.try_get_u32()? as usize * 33,
                 2 => 5,
-                3 => 62,
+                3 | 16 => {
+                    let request_id = take_bytes(&mut frame, HEADER_SIZE)?.get_u64();
+                    if record_type == 16 || frame.try_get_u8()? == 1 {
+                        process.reserve_requests.insert((link, request_id));
+                    }
+                    if record_type == 16 { frame.try_get_u32()? as usize } else { 0 }
+                }
                 4 | 10 | 11 | 20 => {
                     let (request_id, nonce_id) = if record_type == 20 {
                         delta_base.read_sign_delta(&mut frame)?
                     } else {
                         let hint_size = 64 * usize::from(record_type.saturating_sub(9));
                         frame = frame.get(hint_size..).context("the hint is truncated")?;
-                        let (mut header, nonce_id) = read_sign_request(&mut frame)?;
-                        (header.get_u64(), nonce_id)
+                        read_sign_request(&mut frame)?
                     };
                     self.traffic.sign_request_count += 1;
                     let is_first_use = process.unused_nonce_ids.remove(&nonce_id);
                     if is_first_use {
                         process.used_nonces.insert(nonce_id, None);
+                        if process.reserved_nonces.contains_key(&nonce_id) {
+                            process.bound_nonce_ids.insert(nonce_id);
+                        }
                     }
-                    if is_first_use || process.taken_over_nonce_ids.contains(&nonce_id) {
-                        process
-                            .pending_requests
-                            .insert((link, request_id), (nonce_id, is_first_use));
+                    if is_first_use || process.bound_nonce_ids.contains(&nonce_id) {
+                        process.pending_requests.insert((link, request_id), nonce_id);
                     }
                     0
                 }
                 5 => 28,
                 6 => {
-                    process.unused_nonce_ids.remove(&frame.try_get_u128()?);
+                    let nonce_id = frame.try_get_u128()?;
+                    process.unused_nonce_ids.remove(&nonce_id);
+                    process.bound_nonce_ids.remove(&nonce_id);
                     0
                 }
                 7 => 16,
@@ -134,18 +158,14 @@ impl NodeState {
                     *process.repeat_counts.entry((link, frame.try_get_u64()?)).or_default() += 1;
                     0
                 }
-                9 | 15 => 112,
-                12 => 77,
-                13 => {
-                    let (header, nonce_id) = read_sign_request(&mut frame)?;
-                    // The attempt ID follows the request ID and the timeout.
-                    if header[12..].starts_with(b"take") {
-                        process.taken_over_nonce_ids.insert(nonce_id);
-                    }
-                    0
+                14 => HEADER_SIZE,
+                15 => {
+                    let request_id = take_bytes(&mut frame, HEADER_SIZE + 17)?.get_u64();
+                    process.fetch_requests.insert((link, request_id));
+                    frame.try_get_u32()? as usize
                 }
-                14 => 61,
-                _ => bail!("parent record type: expected 1 to 15 or 20, got {record_type}"),
+                17 => 45,
+                _ => bail!("parent record type {record_type} is not documented"),
             };
             take_bytes(&mut frame, remaining_size)?;
         }
@@ -169,14 +189,19 @@ impl NodeState {
                 6 => (ChildRecordType::Notice, 18),
                 7 => (ChildRecordType::Announcement, 25),
                 9 => (ChildRecordType::Loss, 921),
-                _ => bail!("child record type: expected 1 to 7 or 9, got {type_byte}"),
+                11 => (ChildRecordType::Page, 1 + measure_page(frame)?),
+                12 => (ChildRecordType::Relist, 1),
+                _ => bail!("child record type {type_byte} is not documented"),
             };
             let mut fields = take_bytes(&mut frame, size - 1)?;
-            let request_id = fields.get_u64();
+            let request_id = fields.try_get_u64().unwrap_or_default();
+            let request = (link, request_id);
             let is_repeatable = record_type == ChildRecordType::PartialSignature
                 || record_type == ChildRecordType::Nonce && request_id != 0;
-            if is_repeatable
-                && process.consume_repeat((link, request_id), Sha256::digest(fields).into())
+            let is_fetched =
+                record_type == ChildRecordType::Nonce && process.fetch_requests.contains(&request);
+            if is_fetched && process.has_issued_reserved_nonce(fields)
+                || is_repeatable && process.consume_repeat(request, Sha256::digest(fields).into())
             {
                 self.traffic.repeated_reply_count += 1;
                 continue;
@@ -184,27 +209,36 @@ impl NodeState {
             *self.traffic.sent_counts.entry(record_type).or_default() += 1;
             match record_type {
                 ChildRecordType::Nonce => {
+                    let reply = fields;
                     let (nonce_id, prefix) = (fields.get_u128(), fields.get_u64());
-                    if !process.unused_nonce_ids.insert(nonce_id)
-                        || self.is_signer && !self.nonce_prefixes.insert(prefix)
-                    {
+                    // Only a group rebuilds a nonce, under a new ID.
+                    let may_issue = !is_fetched || !self.is_signer;
+                    let is_new = may_issue
+                        && !process.used_nonces.contains_key(&nonce_id)
+                        && process.unused_nonce_ids.insert(nonce_id)
+                        && (!self.is_signer || self.nonce_prefixes.insert(prefix));
+                    if !is_new {
                         let description = format!(
-                            "nonce {prefix:016x} or its ID {nonce_id:032x} was issued before"
+                            "nonce {prefix:016x} or its ID {nonce_id:032x} was issued before, or by a signer for a Fetch"
                         );
                         self.report.add_violation(Check::NonceReuse, description);
                     }
+                    if is_fetched || process.reserve_requests.remove(&request) {
+                        process.reserved_nonces.insert(nonce_id, Sha256::digest(reply).into());
+                    }
                 }
                 ChildRecordType::Failure => {
-                    if let Some((nonce_id, true)) =
-                        process.pending_requests.remove(&(link, request_id))
+                    process.reserve_requests.remove(&request);
+                    // A reserved nonce outlasts a failure.
+                    if let Some(nonce_id) = process.pending_requests.remove(&request)
+                        && !process.reserved_nonces.contains_key(&nonce_id)
                     {
                         process.used_nonces.remove(&nonce_id);
                     }
                 }
                 ChildRecordType::PartialSignature => {
-                    let request = process.pending_requests.remove(&(link, request_id));
-                    if !request
-                        .is_some_and(|(nonce_id, _)| process.record_signature(nonce_id, fields))
+                    let nonce_id = process.pending_requests.remove(&request);
+                    if !nonce_id.is_some_and(|nonce_id| process.record_signature(nonce_id, fields))
                     {
                         let description = format!(
                             "request {request_id} on link {link} was signed with a used or unknown nonce"
@@ -219,9 +253,21 @@ impl NodeState {
     }
 }
 
-/// Returns the header and the nonce ID.
-fn read_sign_request<'a>(frame: &mut &'a [u8]) -> Result<(&'a [u8], u128)> {
-    let header = take_bytes(frame, 61)?;
+/// Returns the size of the page at the start of `frame`, without its type.
+fn measure_page(mut frame: &[u8]) -> Result<usize> {
+    let frame_size = frame.len();
+    take_bytes(&mut frame, 24)?;
+    for _ in 0..frame.try_get_u32()? {
+        take_bytes(&mut frame, 16)?;
+        let label_size = frame.try_get_u32()? as usize;
+        take_bytes(&mut frame, label_size)?;
+    }
+    Ok(frame_size - frame.len())
+}
+
+/// Returns the request ID and the nonce ID.
+fn read_sign_request(frame: &mut &[u8]) -> Result<(u64, u128)> {
+    let request_id = take_bytes(frame, HEADER_SIZE)?.get_u64();
     let nonce_id = frame.try_get_u128()?;
     skip_selector(frame)?;
     // The message, the policy data and the nonce path.
@@ -229,7 +275,7 @@ fn read_sign_request<'a>(frame: &mut &'a [u8]) -> Result<(&'a [u8], u128)> {
         let size = frame.try_get_u32()? as usize;
         take_bytes(frame, size)?;
     }
-    Ok((header, nonce_id))
+    Ok((request_id, nonce_id))
 }
 
 /// What a Sign delta takes from the previous one in its frame.

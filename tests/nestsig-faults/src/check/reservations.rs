@@ -1,6 +1,6 @@
 //! The answers of all sessions that name one reserved nonce must agree on who has spent it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 
@@ -11,12 +11,15 @@ use crate::history::{Call, CallKind};
 /// What the answers so far reveal about one session's use of a reservation.
 struct Usage {
     session: Fingerprint,
+    /// What the holders bind the nonce to.
+    request: Fingerprint,
     first_start_ms: f64,
     /// Whether one of its calls was not rejected.
     has_started: bool,
-    /// Whether it failed in its check, which leaves the reservation as it was.
-    has_failed_check: bool,
-    has_conflict: bool,
+    /// A failure leaves the nonce to the same request.
+    has_failed: bool,
+    /// When a client first knew that its request cannot use the nonce.
+    conflict_ms: Option<f64>,
     has_result: bool,
 }
 
@@ -33,7 +36,7 @@ pub(super) struct Reservations(BTreeMap<Fingerprint, Reservation>);
 
 impl Reservations {
     /// Checks `call` against the calls that ended before it.
-    pub(super) fn check_call(&mut self, call: &Call, has_failed_check: bool) -> Result<()> {
+    pub(super) fn check_call(&mut self, call: &Call) -> Result<()> {
         let Some(nonce_id) = &call.nonce_id else { return Ok(()) };
         let reservation = self.0.entry(compute_fingerprint(nonce_id)).or_insert(Reservation {
             first_start_ms: call.start_ms,
@@ -47,16 +50,25 @@ impl Reservations {
                 "the nonce ID had another public nonce"
             );
         }
-        if call.kind == CallKind::Sign {
-            reservation.apply_session_call(call, has_failed_check)
-        } else {
-            Ok(())
-        }
+        if call.kind == CallKind::Sign { reservation.apply_session_call(call) } else { Ok(()) }
     }
 
     /// Returns the start of the first call that named the nonce of `call`.
     pub(super) fn get_start_ms(&self, call: &Call) -> Option<f64> {
         Some(self.0.get(&compute_fingerprint(call.nonce_id.as_ref()?))?.first_start_ms)
+    }
+
+    /// Returns the sessions whose nonce was named by different requests. Each may have bound some signers, which loses it.
+    pub(super) fn list_competing_sessions(&self) -> BTreeSet<Fingerprint> {
+        let has_several_requests = |Reservation { usages, .. }: &&Reservation| {
+            let mut started = usages.iter().filter(|usage| usage.has_started);
+            started.next().is_some_and(|first| started.any(|other| other.request != first.request))
+        };
+        let reservations = self.0.values().filter(has_several_requests);
+        reservations
+            .flat_map(|reservation| &reservation.usages)
+            .map(|usage| usage.session)
+            .collect()
     }
 
     /// Returns the violations that a call still in progress could have explained.
@@ -66,32 +78,41 @@ impl Reservations {
     ) -> impl Iterator<Item = &'static str> {
         let is_unexplained = |Reservation { usages, .. }: &&Reservation| {
             // An ID that an erasure has occupied is a conflict with any nonce.
-            let has_conflict =
-                |usage: &Usage| usage.has_conflict && !sessions.may_be_erased_unused(usage.session);
-            let may_have_claimed = |usage: &Usage| {
-                usage.has_started && !usage.has_failed_check && !has_conflict(usage)
+            let has_conflict = |usage: &&Usage| {
+                usage.conflict_ms.is_some() && !sessions.may_be_erased_unused(usage.session)
             };
-            usages.iter().any(has_conflict) && !usages.iter().any(may_have_claimed)
+            let is_explained = |usage: &Usage| {
+                usages.iter().filter(|other| other.has_started).any(|other| {
+                    let may_have_claimed = !other.has_failed && !has_conflict(&other);
+                    other.request != usage.request || may_have_claimed
+                })
+            };
+            !usages.iter().filter(has_conflict).all(is_explained)
         };
-        self.0
-            .values()
-            .filter(is_unexplained)
-            .map(|_| "no session claimed a nonce that was a conflict")
+        self.0.values().filter(is_unexplained).map(
+            |_| "a nonce was a conflict, but no other request bound it and no session claimed it",
+        )
     }
 }
 
 impl Reservation {
-    fn apply_session_call(&mut self, call: &Call, has_failed_check: bool) -> Result<()> {
+    fn apply_session_call(&mut self, call: &Call) -> Result<()> {
         let session = compute_fingerprint(&call.session_id);
         let index = self.usages.iter().position(|usage| usage.session == session);
         let index = index.unwrap_or_else(|| {
             self.usages.reserve_exact(1);
             self.usages.push(Usage {
                 session,
+                request: compute_fingerprint((
+                    &call.taproot,
+                    &call.message,
+                    &call.counterparty_key,
+                    &call.counterparty_nonce,
+                )),
                 first_start_ms: call.start_ms,
                 has_started: false,
-                has_failed_check: false,
-                has_conflict: false,
+                has_failed: false,
+                conflict_ms: None,
                 has_result: false,
             });
             self.usages.len() - 1
@@ -100,19 +121,29 @@ impl Reservation {
         usage.first_start_ms = usage.first_start_ms.min(call.start_ms);
         usage.has_started |=
             !matches!(error_code, Some("overloaded" | "unauthorized" | "invalid_request"));
-        usage.has_conflict |= error_code == Some("conflict");
+        if error_code == Some("conflict") {
+            usage.conflict_ms.get_or_insert(call.get_end_ms());
+        }
         usage.has_result |= matches!(error_code, None | Some("erased"));
-        usage.has_failed_check |= has_failed_check;
-        ensure!(
-            !(usage.has_result && usage.has_conflict),
-            "the session has a result and a conflict"
-        );
-        ensure!(
-            !usage.has_result || usage.first_start_ms <= self.ended_ms,
-            "the reservation had ended at {} ms",
-            self.ended_ms
-        );
-        if matches!(error_code, None | Some("erased" | "conflict" | "not_found" | "nonce_lost")) {
+        usage.has_failed |= error_code == Some("failed");
+        let usage = &self.usages[index];
+        if usage.has_result {
+            ensure!(usage.conflict_ms.is_none(), "the session has a result and a conflict");
+            ensure!(
+                usage.first_start_ms <= self.ended_ms,
+                "the reservation had ended at {} ms",
+                self.ended_ms
+            );
+            for other in self.usages.iter().filter(|other| other.session != session) {
+                ensure!(!other.has_result, "another session has a result with this nonce");
+                ensure!(
+                    other.request != usage.request
+                        || other.conflict_ms.is_none_or(|time_ms| usage.first_start_ms <= time_ms),
+                    "the same request was a conflict"
+                );
+            }
+        }
+        if matches!(error_code, None | Some("erased" | "not_found" | "nonce_lost")) {
             self.ended_ms = self.ended_ms.min(call.get_end_ms());
         }
         Ok(())

@@ -154,26 +154,16 @@ fn path_ends_above_the_faulty_node_only_before_its_report_is_due() {
 }
 
 #[test]
-fn repeat_waits_only_for_an_interrupted_or_delayed_attempt() {
-    let unknown = build_reserved_call().with_error("outcome_unknown");
-    let calls = [&unknown, &unknown.clone().with_start(14_000)];
-    let check_fault = |kind, start_ms, expected: &[Check]| {
-        let run = build_run("coordinator", kind, start_ms, start_ms + 300).with_replicas();
-        run.assert_violations(&calls, expected);
-    };
-    check_fault(Kill, 10_005, &[]);
-    check_fault(Kill, 9000, &[Availability]);
-    check_fault(Pause, 10_005, &[Availability]);
-}
-
-#[test]
-fn repeat_that_waits_for_an_interrupted_attempt_names_no_healthy_node() {
-    let unknown = build_reserved_call().with_error("outcome_unknown");
+fn repeat_waits_for_no_interrupted_attempt() {
     let run = build_run("coordinator", Kill, 10_005, 10_300).with_replicas();
-    for (start_ms, expected) in [(14_000, &[Blame][..]), (16_000, &[])] {
-        let late = build_reserved_call().with_error("outcome_unknown outer late");
-        run.assert_violations(&[&unknown, &late.with_start(start_ms)], expected);
-    }
+    let unknown = build_reserved_call().with_error("outcome_unknown").with_start(14_000);
+    let late = build_reserved_call().with_error("outcome_unknown outer late").with_start(16_000);
+    let first = Call { coordinator: Some(0), ..build_reserved_call() }
+        .with_error("outcome_unknown")
+        .with_latency(100);
+    run.assert_violations(&[&first, &build_reserved_call().with_start(14_000)], &[]);
+    run.assert_violations(&[&first, &unknown], &[Availability]);
+    run.assert_violations(&[&first, &late], &[Blame, Availability]);
 }
 
 #[test]
@@ -268,8 +258,8 @@ fn outage_during_the_last_second_must_be_recorded() {
     let build_stalled_run = |end_ms| build_run("a", Pause, 9000, 11_900).with_stall(11_600, end_ms);
     build_stalled_run(11_699).assert_violations(&[&late], &[Availability]);
     build_stalled_run(11_700).assert_violations(&[&late], &[]);
-    build_run("a", Pause, 10_005, 11_900).assert_violations(&[&reserved], &[]);
-    build_run("a", Pause, 9000, 11_900).assert_violations(&[&reserved], &[Availability]);
+    build_run("a", Pause, 10_900, 11_900).assert_violations(&[&reserved], &[]);
+    build_run("a", Pause, 10_005, 11_900).assert_violations(&[&reserved], &[Availability]);
 }
 
 #[test]
@@ -278,7 +268,7 @@ fn reservation_is_lost_only_for_a_listed_cause() {
     for (name, kind, start_ms, end_ms, is_listed) in [
         ("b", Restart, 6000, 6100, true),
         ("witness", Kill, 6000, 6100, true),
-        ("b", Pause, 10_005, 14_000, true),
+        ("b", Pause, 10_005, 14_000, false),
         ("b", Restart, 4000, 4900, false),
         ("b", Pause, 5500, 9500, false),
         ("b", Pause, 10_005, 11_000, false),
@@ -298,30 +288,34 @@ fn reservation_is_lost_only_for_a_listed_cause() {
     let other_signer = build_reserved_call().with_error("nonce_lost outer/c nonce_lost");
     build_run("witness", Kill, 6000, 6100)
         .assert_violations(&[&other_signer], &[Reservation, Blame]);
+    let group = build_reserved_call().with_error("nonce_lost outer nonce_lost");
+    build_run("outer", Kill, 6000, 6100).assert_violations(&[&group], &[Reservation, Blame]);
     let invalid = build_reserved_call().with_error("nonce_lost outer/b invalid_partial_signature");
-    build_run("b", Corrupt, 9000, 11_000).assert_violations(&[&invalid], &[]);
-    build_run("c", Corrupt, 9000, 11_000).assert_violations(&[&invalid], &[Blame]);
+    build_run("b", Corrupt, 9000, 11_000).assert_violations(&[&invalid], &[Reservation]);
     // The pause explains the reason, but not the loss.
     let late = build_reserved_call().with_error("nonce_lost outer/b late");
     build_run("b", Pause, 10_005, 11_000).assert_violations(&[&late], &[Reservation]);
 }
 
 #[test]
-fn interruption_needs_a_stop_or_long_pause_of_a_coordinator() {
+fn interruption_needs_a_signer_restart_and_a_stop_or_long_pause_of_a_coordinator() {
     let [named, unnamed] = ["nonce_lost a interrupted", "nonce_lost  interrupted"]
         .map(|error| build_reserved_call().with_error(error));
-    let run = build_run("coordinator", Kill, 10_005, 10_500);
+    build_run("coordinator", Kill, 10_005, 10_500).assert_violations(&[&named], &[Reservation]);
+    let build_restart_run = |kind, start_ms, end_ms| {
+        build_run("coordinator", kind, start_ms, end_ms).with_fault("a", Kill, 10_100, 10_200)
+    };
+    let run = build_restart_run(Kill, 10_005, 10_500);
     run.assert_violations(&[&named], &[]);
-    run.assert_violations(&[&unnamed], &[Blame]);
+    run.assert_violations(&[&unnamed], &[Reservation, Blame]);
     for (kind, start_ms, end_ms) in [(Kill, 9000, 9900), (Pause, 10_005, 11_000), (Slow, 0, 20_000)]
     {
-        let run = build_run("coordinator", kind, start_ms, end_ms);
-        run.assert_violations(&[&named], &[Reservation, Blame]);
+        build_restart_run(kind, start_ms, end_ms)
+            .assert_violations(&[&named], &[Reservation, Blame]);
     }
     let unknown = build_reserved_call().with_error("outcome_unknown");
-    let run = build_run("coordinator", Pause, 10_005, 19_000);
-    run.assert_violations(&[&unknown, &named.with_start(18_000)], &[]);
-    run.assert_violations(&[&unknown, &unnamed.with_start(18_000)], &[Blame]);
+    build_restart_run(Pause, 10_005, 19_000)
+        .assert_violations(&[&unknown, &named.with_start(18_000)], &[]);
 }
 
 #[test]
@@ -338,7 +332,7 @@ fn complete_signature_is_recorded_once() {
 }
 
 #[test]
-fn conflict_needs_another_session_that_claimed_the_nonce() {
+fn conflict_needs_another_request_or_a_session_that_claimed_the_nonce() {
     let signed = build_reserved_call();
     let conflict = signed.clone().with_id("second").with_error("conflict").with_start(12_000);
     let run = build_run("a", Pause, 9000, 11_900);
@@ -353,12 +347,25 @@ fn conflict_needs_another_session_that_claimed_the_nonce() {
         &[&signed, &signed.clone().with_id("third").with_start(12_000)],
         &[Durability],
     );
-    // A silence during the check leaves the reservation.
+    run.assert_violations(&[&signed, &signed.clone().with_id("third")], &[Durability]);
+    // A failure leaves the nonce to the same request.
     let failure = signed.clone().with_error("failed a timeout");
-    run.assert_violations(&[&failure, &signed.with_id("second").with_start(12_000)], &[]);
-    let run = build_run("a", Pause, 10_000, 11_900);
+    let retry = signed.with_id("retry").with_start(15_000);
+    let other_conflict = Call { message: Some(Hex(vec![1])), ..conflict.clone() };
+    run.assert_violations(&[&failure, &other_conflict, &retry], &[]);
     run.assert_violations(&[&failure, &conflict], &[Durability]);
-    build_run("a", Kill, 10_005, 11_900).assert_violations(&[&failure, &conflict], &[]);
+    run.assert_violations(&[&failure, &conflict, &retry], &[Durability]);
+}
+
+#[test]
+fn different_requests_explain_the_loss_of_their_nonce() {
+    let loss = build_reserved_call().with_error("nonce_lost a interrupted");
+    let same = loss.clone().with_id("second");
+    let different = Call { message: Some(Hex(vec![1])), ..same.clone() };
+    Run::default().assert_violations(&[&loss, &different], &[]);
+    Run::default().assert_violations(&[&loss, &same], &[Reservation, Blame]);
+    let rejected = different.with_error("unauthorized");
+    Run::default().assert_violations(&[&loss, &rejected], &[Reservation, Blame, Availability]);
 }
 
 #[test]
@@ -378,13 +385,11 @@ fn stall_explains_only_as_much_as_was_measured() {
         (build_call().with_latency(2100), build_call().with_error("outcome_unknown"));
     let [healthy, ancestor] =
         ["failed a timeout", "failed outer timeout"].map(|error| build_call().with_error(error));
-    let loss = build_reserved_call().with_error("nonce_lost a nonce_lost");
     for (call, check, sufficient_ms) in [
         (&slow, Deadline, 100),
         (&unknown, Availability, 500),
         (&healthy, Blame, 500),
         (&ancestor, Blame, 40),
-        (&loss, Reservation, 2000),
     ] {
         let build_report = |start_ms, end_ms| {
             let run = match check {
@@ -406,6 +411,8 @@ fn stall_explains_only_as_much_as_was_measured() {
     build_busy_run(50).assert_violations(&[&unknown], &[Availability]);
     build_busy_run(90).assert_violations(&[&unknown], &[]);
     build_busy_run(90).assert_violations(&[&healthy], &[Blame]);
+    let loss = build_reserved_call().with_error("nonce_lost a nonce_lost");
+    Run::default().with_stall(0, 20_000).assert_violations(&[&loss], &[Reservation, Blame]);
     let refusal = build_call().with_error("failed a refused");
     Run::default().with_stall(0, 20_000).assert_violations(&[&refusal], &[Blame]);
 }

@@ -10,8 +10,6 @@ pub(super) const HEARTBEAT_TIMEOUT_MS: f64 = 500.0;
 pub(super) const LEVEL_MARGIN_MS: f64 = 40.0;
 /// A link closes after 3 s of silence, of which the ping interval of 1 s may precede a pause.
 pub(super) const LINK_TIMEOUT_MS: f64 = 2000.0;
-/// The shortest timeout of a reserved nonce's attempt, less the margins of five levels.
-pub(super) const ATTEMPT_TIMEOUT_MS: f64 = 7000.0;
 /// After a process is ready, its peers reconnect and work off their backlog within this time.
 pub(super) const RECOVERY_MS: f64 = 1000.0;
 

@@ -34,7 +34,7 @@ async fn reservation_is_usable_after_its_coordinator_is_killed() {
 }
 
 #[tokio::test]
-async fn reservation_depends_only_on_the_replicas_that_issued_it() {
+async fn reservation_depends_only_on_the_signer_replicas_that_issued_it() {
     let arguments = ["--signer-replicas", "2", "--group-replicas", "2"];
     let (cluster, client) = start_channel_cluster(&arguments).await;
     let channel = Channel::open(&client, 7).await;
@@ -53,11 +53,15 @@ async fn reservation_depends_only_on_the_replicas_that_issued_it() {
         channel.complete_session(&client, &exchange).await;
         cluster.restart_process(name, 1 - issuing_replica).await.unwrap();
 
-        let (exchange, issuing_replica) = reserve_nonce("lost").await;
+        let (exchange, issuing_replica) = reserve_nonce("orphaned").await;
         cluster.kill_process(name, issuing_replica).await.unwrap();
-        let result = client.sign_with_counterparty(exchange.request).await;
-        assert_error(result, ErrorCode::Failed, &[&format!("{path}: timeout")]);
-        client.release_nonce(&format!("{name}-lost")).await.unwrap();
+        if name == "pair" {
+            channel.complete_session(&client, &exchange).await;
+        } else {
+            let result = client.sign_with_counterparty(exchange.request).await;
+            assert_error(result, ErrorCode::Failed, &[&format!("{path}: timeout")]);
+            client.release_nonce(&format!("{name}-orphaned")).await.unwrap();
+        }
         channel.prepare_fresh_session(&client).await;
         channel.reserve_and_sign(&client, &format!("{name}-replacement")).await;
         cluster.restart_process(name, issuing_replica).await.unwrap();

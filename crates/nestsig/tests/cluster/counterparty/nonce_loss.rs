@@ -40,15 +40,27 @@ async fn leaf_restart_names_the_leaf() {
 }
 
 #[tokio::test]
-async fn group_restart_names_the_group() {
-    assert_eq!(lose_nonce("pair").await, ["pair: nonce_lost"; 2]);
+async fn group_restart_loses_no_reservation() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let channel = Channel::open(&client, 7).await;
+    let signed = channel.prepare_reserved_session(&client, "signed").await;
+    let queried = channel.prepare_reserved_session(&client, "queried").await;
+    client.reserve_nonce("released", TREE, 7).await.unwrap();
+    cluster.restart_process("pair", 0).await.unwrap();
+    wait_until_signing(&client, TREE).await;
+
+    channel.complete_session(&client, &signed).await;
+    assert_eq!(get_nonce_state(&client, "queried").await, NonceState::Live);
+    channel.complete_session(&client, &queried).await;
+    client.release_nonce("released").await.unwrap();
+    wait_for_reserved_count(&cluster, 0).await;
 }
 
 #[tokio::test]
 async fn witness_restart_loses_the_reservations_of_its_signers() {
     for culprit in lose_nonce(WITNESS).await {
         let path = culprit.strip_suffix(": nonce_lost").unwrap();
-        assert!(["alice", "pair", "pair/bob", "pair/carol"].contains(&path), "{culprit}");
+        assert!(["alice", "pair/bob", "pair/carol"].contains(&path), "{culprit}");
     }
 }
 
@@ -80,7 +92,7 @@ async fn watcher_reports_exactly_the_lost_reservations() {
     Channel::open(&client, 7).await.reserve_and_sign(&client, "consumed").await;
     client.release_nonce("released").await.unwrap();
 
-    for name in ["carol", "pair", "alice", WITNESS] {
+    for name in ["carol", "alice", WITNESS] {
         let expected: BTreeSet<_> = (0..20).map(|index| format!("{name}-{index}")).collect();
         for nonce_id in &expected {
             watcher.reserve_nonce(nonce_id, 7).await.unwrap();

@@ -334,38 +334,52 @@ fn plant_capture_violations(options: &CheckOptions) {
         });
         assert_eq!(check_entries(&path, &[&entries[..], &exchange].concat()), expected);
     }
-    // So does a takeover's check, but no other check, and not after a failure.
-    for (attempt_prefix, has_failed, signature_byte, expected) in [
-        (b"take", false, 1, &[][..]),
-        (b"take", false, 2, &[Check::NonceReuse]),
-        (b"take", true, 1, &[Check::NonceReuse]),
-        (b"rest", false, 1, &[Check::NonceReuse]),
-    ] {
-        let encode_request = |record_type: u8, id_byte: u8| {
-            let header = [&[id_byte; 12][..], attempt_prefix, &[0; 45]].concat();
-            (CaptureKind::Received, [&[record_type][..], &header, &[7; 16], &[0; 15]].concat())
-        };
-        let encode_reply = |id_byte: u8, signature_byte: u8| {
-            (CaptureKind::Released, [&[3][..], &[id_byte; 8], &[signature_byte; 32]].concat())
-        };
-        let exchange = [
-            (CaptureKind::Released, [&[2][..], &[7; 184]].concat()),
-            encode_request(4, 1),
-            match has_failed {
-                true => (CaptureKind::Released, [&[5][..], &[1; 921]].concat()),
-                false => encode_reply(1, 1),
-            },
-            encode_request(13, 2),
-            encode_request(4, 3),
-            encode_reply(3, signature_byte),
-        ]
-        .map(|(kind, frame)| CaptureEntry {
+    let check_exchange = |exchange: &[(CaptureKind, Vec<u8>)]| {
+        let exchange = exchange.iter().cloned().map(|(kind, frame)| CaptureEntry {
             kind,
             link,
             payload: frame.into(),
             unix_time_us: 0,
         });
-        assert_eq!(check_entries(&path, &[&entries[..], &exchange].concat()), expected);
+        check_entries(&path, &Vec::from_iter(entries.iter().cloned().chain(exchange)))
+    };
+    let encode_request = |record_type: u8, id_byte: u8, fields: &[u8]| {
+        (CaptureKind::Received, [&[record_type][..], &[id_byte; 61], fields].concat())
+    };
+    let encode_reply = |record_type: u8, id_byte: u8, fields: &[u8]| {
+        (CaptureKind::Released, [&[record_type][..], &[id_byte; 8], fields].concat())
+    };
+    let encode_sign = |id_byte| encode_request(4, id_byte, &[&[7; 16][..], &[0; 15]].concat());
+    let issue_nonce = |is_reserved: bool| {
+        vec![encode_request(3, 1, &[is_reserved.into()]), encode_reply(2, 1, &[7; 176])]
+    };
+    // So does a further request with a reserved nonce, until its release.
+    let (signature, failure) = (encode_reply(3, 2, &[1; 32]), encode_reply(5, 2, &[1; 913]));
+    let release = (CaptureKind::Received, [&[6][..], &[7; 16]].concat());
+    for (is_reserved, first_records, signature_byte, expected) in [
+        (true, vec![signature.clone()], 1, &[][..]),
+        (true, vec![failure.clone()], 1, &[]),
+        (true, vec![signature.clone()], 2, &[Check::NonceReuse]),
+        (true, vec![signature.clone(), release], 1, &[Check::NonceReuse]),
+        (false, vec![signature], 1, &[Check::NonceReuse]),
+        (false, vec![failure], 1, &[Check::NonceReuse]),
+    ] {
+        let repeat = vec![encode_sign(3), encode_reply(3, 3, &[signature_byte; 32])];
+        let exchange = [issue_nonce(is_reserved), vec![encode_sign(2)], first_records, repeat];
+        assert_eq!(check_exchange(&exchange.concat()), expected);
+    }
+    // A signer answers only a Fetch with an earlier nonce, and only with a reserved one under its first ID.
+    let (fetch, commit) = (encode_request(15, 2, &[0; 21]), encode_request(3, 2, &[1]));
+    for (is_reserved, request, id_byte, nonce_byte, expected) in [
+        (true, &fetch, 7, 7, &[][..]),
+        (true, &fetch, 8, 7, &[Check::NonceReuse]),
+        (true, &fetch, 8, 8, &[Check::NonceReuse]),
+        (true, &commit, 7, 7, &[Check::NonceReuse]),
+        (false, &fetch, 7, 7, &[Check::NonceReuse]),
+    ] {
+        let reply = encode_reply(2, 2, &[&[id_byte; 16][..], &[nonce_byte; 160]].concat());
+        let exchange = [issue_nonce(is_reserved), vec![request.clone(), reply]];
+        assert_eq!(check_exchange(&exchange.concat()), expected);
     }
     assert_eq!(check_entries(&path, &append_release(&[5; 921])), [Check::Uniformity]);
     assert_eq!(check_entries(&path, &append_release(&[5; 923])), [Check::Uniformity]);
