@@ -308,8 +308,9 @@ async fn check_binding(device: &Device) -> Result<()> {
     let (selector, message) =
         (prepared.request.context.selector, prepared.request.context.message.clone());
     // Another nonce path gives other session values. Signing them would leak the key.
+    let other_tree = tree.replace_sibling_nonces()?;
     let mut other_path =
-        link.prepare_requests(tree, [(nonce, selector, message.clone())])?.remove(0);
+        link.prepare_requests(&other_tree, [(nonce, selector, message.clone())])?.remove(0);
     ensure!(
         other_path.request.context.nonce_path != prepared.request.context.nonce_path,
         "expected new sibling nonces"

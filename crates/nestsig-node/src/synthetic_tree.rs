@@ -104,6 +104,13 @@ impl SyntheticTree {
         })
     }
 
+    /// Returns the same tree, whose siblings contribute another nonce.
+    pub fn replace_sibling_nonces(&self) -> Result<Self> {
+        let sibling_contribution =
+            Contribution { nonce: derive_nonce("other sibling nonce")?, digest: [2; 32] };
+        Ok(Self { sibling_contribution, ..self.clone() })
+    }
+
     /// Returns the key that opens the node's failure reports.
     pub fn get_audit_key() -> AuditSecretKey {
         AuditSecretKey::from_bytes(&hash_parts("nestsig/synthetic-audit-key", &[]))

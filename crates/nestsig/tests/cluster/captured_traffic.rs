@@ -47,10 +47,14 @@ fn read_released_records(captures: &TempDir, name: &str) -> Vec<ChildRecord> {
 }
 
 /// Returns the type byte and size of each distinct kind of record that the node `name` sent.
+/// A page counts without its entries, which repeat what the parent has sent.
 fn read_record_formats(captures: &TempDir, name: &str) -> BTreeSet<(u8, usize)> {
     read_released_records(captures, name)
-        .iter()
-        .map(|record| {
+        .into_iter()
+        .map(|mut record| {
+            if let ChildRecord::Page { page, .. } = &mut record {
+                page.entries.clear();
+            }
             let mut bytes = BytesMut::new();
             record.encode(&mut bytes);
             (bytes[0], bytes.len())
@@ -127,13 +131,20 @@ async fn capture_failures(leaf: &str, child: &str) -> BTreeSet<(u8, usize)> {
     cluster.inject_fault(leaf, 0, "corrupt --probability 1").await.unwrap();
     fail_sessions().await;
     cluster.inject_fault(leaf, 0, "clear").await.unwrap();
+    let count_pages =
+        || check_captures(&cluster, &captures)[child].get_sent_count(ChildRecordType::Page);
+    let mut page_count = 0;
     for signal in [Signal::SIGSTOP, Signal::SIGTERM, Signal::SIGKILL] {
         wait_until_signing(&client, "main").await;
+        // Only a link that has had a List gets a Relist.
+        let has_listed = || async { leaf != child || count_pages() > page_count };
+        wait_until("the leaf has answered a List", has_listed).await.unwrap();
         match signal {
             Signal::SIGSTOP => cluster.pause_process(leaf, 0).await.unwrap(),
             _ => cluster.stop_process(leaf, 0, signal).await.unwrap(),
         }
         fail_sessions().await;
+        page_count = count_pages();
         cluster.restart_process(leaf, 0).await.unwrap();
     }
     wait_until_signing(&client, "main").await;
@@ -184,7 +195,7 @@ async fn leaf_and_depth_3_group_send_the_same_record_types_and_sizes() {
     let type_bytes: Vec<_> = leaf_formats.iter().map(|(type_byte, _)| *type_byte).collect();
     assert_eq!(
         type_bytes,
-        [1, 2, 3, 4, 5, 6, 7, 9],
+        [1, 2, 3, 4, 5, 6, 7, 9, 11, 12],
         "expected every record type, with one size each"
     );
 }
