@@ -91,11 +91,20 @@ async fn dashboard_alerts_and_manual_name_only_exported_metrics() {
     );
     cluster.kill_process("alice", 0).await.unwrap();
     cluster.restart_process("alice", 0).await.unwrap();
-    sign_and_verify(&cluster.connect_client().await.unwrap(), &build_request("main")).await;
-    let mut exposition = String::new();
-    for process in &cluster.file().processes {
-        exposition += &fetch_text(&process.metrics_url).await.unwrap();
-    }
+    let client = cluster.connect_client().await.unwrap();
+    let fetch_exposition = async || {
+        let mut exposition = String::new();
+        for process in &cluster.file().processes {
+            exposition += &fetch_text(&process.metrics_url).await.unwrap();
+        }
+        exposition
+    };
+    let has_sample = || async {
+        sign_and_verify(&client, &build_request("main")).await;
+        fetch_exposition().await.contains("nestsig_sampled_sessions_total")
+    };
+    nestsig_harness::wait_until("a session is sampled", has_sample).await.unwrap();
+    let exposition = fetch_exposition().await;
     let exported_names = find_metric_names(&exposition);
     for path in
         ["deploy/monitoring/alerts.yml", "deploy/monitoring/dashboard.json", "docs/operations.md"]
