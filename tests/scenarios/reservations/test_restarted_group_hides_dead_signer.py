@@ -1,7 +1,7 @@
 """A group restarts after a reservation, and later a signer below it stops.
 
-Expected: the session with that nonce fails and names the signer, also if no session with fresh nonces
-has found it silent. With --control the group does not restart.
+Expected: the session with that nonce fails and names the signer, also if no session with fresh
+nonces has found it silent. With --control the group does not restart.
 """
 
 from support.api import describe_answer
