@@ -44,6 +44,7 @@ Binding is thus mainly a simplification. It removed 3,445 lines of source and ad
 
 A device, or a group of `21bc6881`, gets no check, so its refusal loses the nonce. Only its parent has its reply. At the top level that is one coordinator:
 in 2 of 300 seeds without a process fault, an overloaded call ended without a result, and a repeat on another coordinator recorded the loss.
+With new coordinators over a tree of `21bc6881`, a leaf's pause of 3 s closed its link and lost the nonce in 2 of 14 sessions; that release lost 0 of 5.
 A claim before the trip would prevent that, but costs every session of that tree a commit before its trip, and needs takeovers again.
 
 ## Checkers

@@ -23,6 +23,7 @@ Reserved nonces, their quotas and their release.
 - [Clients with equal tags shared one limit](clients-with-equal-tags-share-limit.md)
 - [A clone of a holder counted as its restart](cloned-replica-loses-reservations.md)
 - [A session destroyed a nonce that could not sign yet](closed-group-link-consumes-reservations.md)
+- [A group that lacks its part hides the fault of a signer below it](dead-group-replica-hides-signer-fault.md)
 - [Sessions for a dead replica's nonces block those of its sibling](dead-replica-blocks-reservations-of-sibling.md)
 - [A device without an Announcement lost reservations](device-without-announcement-loses-reservations.md)
 - [An expired session stranded its nonce](expired-session-strands-claimed-nonce.md)
@@ -32,6 +33,7 @@ Reserved nonces, their quotas and their release.
 - [Full disks hid ended reservations and completed closes](full-disks-hide-ended-reservations.md)
 - [Many full first replicas failed a reservation](full-first-replicas-fail-reservation.md)
 - [A restart at a gauge of 0 lost a session](gauge-omits-kept-replies.md)
+- [After a group's restart, a distant tree needs twice the timeout](group-restart-doubles-signing-time.md)
 - [An attempt with too little time lost its nonce](held-call-loses-reserved-nonce.md)
 - [Incomplete peer statuses counted as evidence of a loss](incomplete-peer-status-loses-reservations.md)
 - [A killed coordinator lost the attempts that it had sent](killed-coordinator-loses-sent-attempts.md)

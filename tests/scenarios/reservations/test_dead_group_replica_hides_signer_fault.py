@@ -18,10 +18,12 @@ def count_reserved_nonces(process):
     return read_metric(process, 'nestsig_issued_nonces.*kind="reserved"')
 
 
-@known_issue
 @pytest.mark.parametrize(
     ("fault", "expected_answer"),
-    [("pause", "failed outer/inner/d:timeout"), ("restart", "nonce_lost outer/inner/d:nonce_lost")],
+    [
+        ("pause", "failed outer/inner/d:timeout"),
+        pytest.param("restart", "nonce_lost outer/inner/d:nonce_lost", marks=known_issue),
+    ],
 )
 def test_dead_group_replica_hides_signer_fault(fault, expected_answer):
     with Cluster(write_small_topology(), "--allow-counterparty", "--group-replicas", 2) as cluster:

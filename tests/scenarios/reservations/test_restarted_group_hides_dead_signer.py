@@ -5,7 +5,7 @@ nonces has found it silent. With --control the group does not restart.
 """
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.processes import get_process, restart_and_wait
@@ -13,7 +13,6 @@ from support.processes import get_process, restart_and_wait
 EXPECTED_ANSWER = "failed outer/inner/d:timeout"
 
 
-@known_issue
 def test_restarted_group_hides_dead_signer():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")
