@@ -26,7 +26,7 @@ Binding is thus mainly a simplification. It removed 3,445 lines of source and ad
 | No claim, or the claim in the outcome's commit | A model of two signers and three runs (1,801,610 states) stored a signature after `released`, and under two IDs. |
 | Spare reservations, so that a reservation needs no trip | About 5% of the CPU and no latency. Spares leak at each crash. |
 | The old path for children without binding | It keeps all the deleted code. Their parent sends one request and keeps the reply instead. |
-| The nonce path in the request's digest | A holder never computes twice, so the digest is no safeguard. A group may send a path in either encoding. |
+| A digest without the nonce path | It was built first, and is safe, since a holder never computes twice. A model's review found that a parent could repeat a request with another path, so that a group verified its children's kept replies against that and quarantined them all. The digest has the compact form, since a group may send either encoding. |
 
 ## What differs from the prototypes
 

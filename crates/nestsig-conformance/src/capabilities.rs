@@ -10,7 +10,6 @@ use nestsig_wire::report::{Reason, open_report};
 use nestsig_wire::reservation_id::has_replica_tag;
 use nestsig_wire::{
     AttemptId, Capabilities, ChildRecord, FetchRequest, NonceState, ParentRecord, RequestHeader,
-    SignRequest,
 };
 
 use crate::checks::{TREE_KEY, add_counterparty, list_checks, prepare_with_new_nonce};
@@ -309,27 +308,13 @@ async fn check_binding(device: &Device) -> Result<()> {
         (prepared.request.context.selector, prepared.request.context.message.clone());
     // Another nonce path gives other session values. Signing them would leak the key.
     let other_tree = tree.replace_sibling_nonces()?;
-    let mut other_path =
+    let other_path =
         link.prepare_requests(&other_tree, [(nonce, selector, message.clone())])?.remove(0);
     ensure!(
         other_path.request.context.nonce_path != prepared.request.context.nonce_path,
         "expected new sibling nonces"
     );
-    link.send_requests([&other_path]);
-    let request_id = other_path.request.header.request_id;
-    if let ChildRecord::PartialSignature { signature, .. } =
-        link.receive_record(Some(request_id)).await?
-    {
-        other_path.request =
-            SignRequest { header: link.create_header(tree), ..prepared.request.clone() };
-        link.send_requests([&other_path]);
-        let request_id = other_path.request.header.request_id;
-        let kept = link.receive_record(Some(request_id)).await?;
-        ensure!(
-            kept == ChildRecord::PartialSignature { request_id, signature },
-            "another nonce path: expected the first partial signature again"
-        );
-    }
+    link.expect_refusal(&other_path, Reason::Conflict).await.context("another nonce path")?;
     let other_channel = KeySelector { channel: Some(1), ..selector };
     let others = link.prepare_requests(
         tree,

@@ -3,7 +3,7 @@
 //! Both encodings give the same hash inputs. `journal/link-bytes.md` explains why the compact one is
 //! as secure as the full one.
 
-use std::borrow::Borrow;
+use std::borrow::{Borrow, Cow};
 use std::iter::zip;
 use std::ops::{Mul, Range};
 
@@ -35,12 +35,12 @@ impl PathEncoding {
         levels.map(|(index, level)| self.get_level_size(index, level.child_count)).sum()
     }
 
-    fn detect_encoding(input: &SessionInput<'_>) -> Result<Self> {
-        let actual = input.nonce_path.len();
+    fn detect_encoding(key_path: &KeyPath, nonce_path: &[u8]) -> Result<Self> {
+        let actual = nonce_path.len();
         let mut encodings = [Self::Compact, Self::Full].into_iter();
-        encodings.find(|encoding| encoding.get_path_size(input.key_path) == actual).ok_or_else(
-            || Error::NoncePathSize { expected: Self::Full.get_path_size(input.key_path), actual },
-        )
+        encodings.find(|encoding| encoding.get_path_size(key_path) == actual).ok_or_else(|| {
+            Error::NoncePathSize { expected: Self::Full.get_path_size(key_path), actual }
+        })
     }
 
     fn get_sum_size(self, level_index: usize) -> usize {
@@ -88,13 +88,14 @@ struct PathLevel<'a> {
     digests: &'a [Digest],
 }
 
-/// Splits the nonce path of `input`, which has the size of `encoding`. The top node is first.
+/// Splits `nonce_path`, which has the size of `encoding`. The top node is first.
 fn iter_levels<'a>(
-    input: &SessionInput<'a>,
+    key_path: &'a KeyPath,
+    nonce_path: &'a [u8],
     encoding: PathEncoding,
 ) -> impl Iterator<Item = PathLevel<'a>> + use<'a> {
-    let mut remaining = input.nonce_path;
-    input.key_path.levels().iter().enumerate().map(move |(index, enrolled)| {
+    let mut remaining = nonce_path;
+    key_path.levels().iter().enumerate().map(move |(index, enrolled)| {
         let bytes;
         (bytes, remaining) =
             remaining.split_at(encoding.get_level_size(index, enrolled.child_count));
@@ -159,6 +160,26 @@ impl<'a> PathLevel<'a> {
     fn append_digest_input(&self, child_digest: &Digest, out: &mut Vec<u8>) {
         self.append_group_sum(out);
         self.append_child_digests(child_digest, out);
+    }
+}
+
+/// Returns `nonce_path` in the compact encoding, without checking it. One of neither encoding's size stays as it is.
+pub fn compact_nonce_path<'a>(key_path: &KeyPath, nonce_path: &'a [u8]) -> Cow<'a, [u8]> {
+    if nonce_path.len() != PathEncoding::Full.get_path_size(key_path) {
+        return nonce_path.into();
+    }
+    let mut compact_path = Vec::with_capacity(nonce_path.len());
+    append_compact_path(key_path, nonce_path, &mut compact_path);
+    compact_path.into()
+}
+
+fn append_compact_path(key_path: &KeyPath, full_path: &[u8], out: &mut Vec<u8>) {
+    for level in iter_levels(key_path, full_path, PathEncoding::Full) {
+        match level.index {
+            0 => out.extend_from_slice(level.sum),
+            _ => level.append_group_sum(out),
+        }
+        PathEncoding::Compact.append_digests(level.digests.iter(), out);
     }
 }
 
@@ -251,7 +272,11 @@ fn parse_paths<'a>(
     let ranges = Vec::from_iter(inputs.iter().map(|input| {
         input.selector.validate()?;
         let start = levels.len();
-        levels.extend(iter_levels(input, PathEncoding::detect_encoding(input)?));
+        levels.extend(iter_levels(
+            input.key_path,
+            input.nonce_path,
+            PathEncoding::detect_encoding(input.key_path, input.nonce_path)?,
+        ));
         Ok(start..levels.len())
     }));
     let raw_points = levels.iter().flat_map(PathLevel::get_raw_points);
@@ -294,22 +319,18 @@ pub fn convert_nonce_paths(
     use PathEncoding::{Compact, Full};
 
     let expansions = items.iter().filter(|(input, encoding)| {
-        *encoding == Full && PathEncoding::detect_encoding(input) == Ok(Compact)
+        *encoding == Full
+            && PathEncoding::detect_encoding(input.key_path, input.nonce_path) == Ok(Compact)
     });
-    let sums = expansions.flat_map(|(input, _)| iter_levels(input, Compact).skip(1));
+    let sums = expansions
+        .flat_map(|(input, _)| iter_levels(input.key_path, input.nonce_path, Compact).skip(1));
     let encodings = Vec::from_iter(sums.flat_map(|level| level.sum.as_chunks().0));
     let all_points = parse_compressed_points(&encodings);
     let mut remaining_sums = all_points.as_chunks().0;
     let convert_path = |(input, encoding): &(SessionInput<'_>, PathEncoding)| {
         let mut path = Vec::with_capacity(encoding.get_path_size(input.key_path) + spare_capacity);
-        match (PathEncoding::detect_encoding(input)?, encoding) {
-            (Full, Compact) => iter_levels(input, Full).for_each(|level| {
-                match level.index {
-                    0 => path.extend_from_slice(level.sum),
-                    _ => level.append_group_sum(&mut path),
-                }
-                Compact.append_digests(level.digests.iter(), &mut path);
-            }),
+        match (PathEncoding::detect_encoding(input.key_path, input.nonce_path)?, encoding) {
+            (Full, Compact) => append_compact_path(input.key_path, input.nonce_path, &mut path),
             (Compact, Full) => {
                 let group_sums;
                 (group_sums, remaining_sums) = remaining_sums.split_at(input.key_path.depth() - 1);
@@ -329,7 +350,8 @@ fn expand_path(
     group_sums: &[[Result<Point, PointError>; 2]],
     out: &mut Vec<u8>,
 ) -> Result<()> {
-    let levels = Vec::from_iter(iter_levels(input, PathEncoding::Compact));
+    let levels =
+        Vec::from_iter(iter_levels(input.key_path, input.nonce_path, PathEncoding::Compact));
     let (mut child_digests, mut hash_input) = ([*input.digest; MAX_DEPTH], Vec::new());
     for level in levels[1..].iter().rev() {
         hash_input.clear();

@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nestsig_musig::compact_nonce_path;
 use nestsig_node::signer::{Approval, AuditDecision, Policy};
 use nestsig_wire::machine::LinkId;
 use nestsig_wire::report::{Reason, is_blank_report};
@@ -94,14 +95,22 @@ fn other_request_conflicts_while_the_first_is_pending_refused_or_signed() {
 }
 
 #[test]
-fn request_with_another_nonce_path_gets_only_the_first_signature() {
+fn nonce_is_bound_to_its_path_in_either_encoding() {
     let mut network = Network::start();
     let request = create_reserved_request(&mut network);
     network.send_repeat(&request);
     let mut other = request.clone();
-    other.context.nonce_path = request.context.nonce_path.slice(1..);
-    // The reply is verified against the session of `request`.
+    let mut path = compact_nonce_path(
+        &network.tree.create_enrollment(true).key_path,
+        &request.context.nonce_path,
+    )
+    .into_owned();
+    assert_ne!(path, request.context.nonce_path);
+    other.context.nonce_path = path.clone().into();
     assert_eq!(run_repeat(&mut network, &other), Some(Reply::Signed));
+    *path.last_mut().unwrap() ^= 1;
+    other.context.nonce_path = path.into();
+    assert_eq!(run_repeat(&mut network, &other), Some(CONFLICT));
     assert_eq!(count_signatures(&network), 1.0);
 }
 

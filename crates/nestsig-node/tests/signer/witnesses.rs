@@ -5,6 +5,7 @@ use nestsig_node::signer::{
 };
 use nestsig_node::witness::{MAX_INCARNATIONS_PER_SIGNER, Witness, WitnessReply, WitnessRequest};
 use nestsig_wire::machine::{Action, Event, LinkId, StateMachine};
+use nestsig_wire::report::Reason;
 use nestsig_wire::{ChildRecord, NonceState, NoticeKind, ParentRecord, decode_frame, encode_frame};
 
 use crate::network::*;
