@@ -17,6 +17,8 @@ The effect on the rate was not measured.
 
 **Price** The database alone no longer yields its signatures. A coordinator with neither the secret nor `record.keys` answers `outcome_unknown` for them, and never signs those IDs again.
 
+The key is saved before its first use, by a start or a restore, which fails otherwise.
+
 **Not covered** As with backups, the key's holder can read old copies. Rows that an earlier release wrote are already in its WAL. A restore without `--config` has no key, and warns.
 
 **Test** `test_postgres_keeps_erased_signature` searches the server's files.

@@ -47,15 +47,15 @@ impl RecordKeys {
         Ok(Self { path, keys, is_saved })
     }
 
-    /// Adds the current key to the file. The secret suffices until it is replaced, so an error is only logged.
-    pub(crate) fn save_current_key(&self) {
+    /// Adds the current key to the file. It must precede the first encryption, since the secret may be replaced.
+    pub fn save_current_key(&self) -> Result<()> {
+        if self.is_saved {
+            return Ok(());
+        }
         let text =
             Zeroizing::new(String::from_iter(self.keys.iter().map(|key| hex::encode(key) + "\n")));
-        if !self.is_saved
-            && let Err(error) = files::replace_secret_file(&self.path, &*text)
-        {
-            tracing::warn!(%error, "cannot save the record key; replacing audit_secret_key would make the recorded signatures unreadable");
-        }
+        files::replace_secret_file(&self.path, &*text)
+            .context("cannot save the key that encrypts signatures in PostgreSQL")
     }
 
     /// Returns the cipher of the records that can hold a signature.

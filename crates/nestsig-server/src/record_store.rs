@@ -74,7 +74,7 @@ async fn open_store(
             let postgres_config =
                 PostgresConfig { cipher, ..load_postgres_config(config, credentials)? };
             let store = Arc::new(PostgresStore::connect(postgres_config).await?);
-            record_keys.save_current_key();
+            record_keys.save_current_key()?;
             store.join_peers(&find_member_name(coordinator)?).await?;
             (store.clone(), StoreLocation::Postgres(store))
         }

@@ -249,8 +249,9 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
             config.ca_certificate = arguments.postgres_ca_certificate;
             match &arguments.config {
                 Some(path) => {
-                    config.cipher =
-                        RecordKeys::load(&CoordinatorConfig::load(path)?, path)?.create_cipher()
+                    let record_keys = RecordKeys::load(&CoordinatorConfig::load(path)?, path)?;
+                    record_keys.save_current_key()?;
+                    config.cipher = record_keys.create_cipher();
                 }
                 None => print_warning(
                     "without --config, PostgreSQL holds these signatures unencrypted, also after their erasure",
