@@ -27,6 +27,18 @@ changed trust, since the task that closes connections may run later. An answer t
 | Group or coordinator | A parent's or client's | Those of all children, for a signature |
 | Coordinator | Any | Those of a quorum of store witnesses |
 
+## The replicated store's port
+
+A coordinator's key can read and write the store there, with no other link. So a member neither accepts nor opens a connection to other members until a quorum of its `store.witnesses` has replied once.
+
+| Option | Result |
+|---|---|
+| Wait for another member's statements | Rejected. The revoked key has the members' name, and can answer first. |
+| Wait for one witness | Rejected. It may have been down during the revocation, or restored too. Two quorums share two witnesses. |
+| Hold back the calls of accepted connections | Rejected. Frames that were read before the revocation arrived would still run. Connections wait in the kernel's backlog instead. |
+
+The price is that a member which starts without such a quorum does not vote or answer `store members`, even if the others have one. That includes a member whose file lists too many replaced witnesses, until a reload.
+
 ## Rules
 
 - A statement has a counter per pin, which is odd while the revocation holds. The highest counter wins, so neither the order of peers nor a replay matters.
@@ -39,8 +51,7 @@ changed trust, since the task that closes connections may run later. An answer t
 - A revocation that reached no peer is gone. The restored node and all its peers are in the same state as in an execution without it, which must accept the key.
   Devices and nodes of 21bc6881 keep no statements.
 - Until its first link to a peer with the statement opens, a restored node accepts the key's connections, by the same argument, unless it refuses all connections.
-  The table shows that they get no signature or record through the API. They can reach a replicated store's port, or a witness. Holding that port back until a store witness
-  answers is possible, and was not built. `test_isolated_older_disk_accepts_revoked_key` is the expected failure.
+  They get no signature or record, but can reach a restored witness. `test_isolated_older_disk_accepts_revoked_key` is the expected failure.
 - Only keys are covered. A removed CA, parent or client returns with the older file, so revoke its key too.
 
 ## Cost

@@ -31,7 +31,6 @@ a recovery and a change of witnesses (161 million each) and explicit messages wi
 | Each snapshot stands alone | The coordinator keeps one chain that contains all snapshots, and asks only for newer links | Results arrive out of order. An older one could otherwise be compared with the confirmed checkpoint only through another read. |
 | A reply must be in the snapshot, or below the base | Below any confirmed checkpoint that the chain contains, only sequence numbers count | Confirmed checkpoints form one history, and the witness would adopt that one anyway. |
 | The base advances every minute | After 4,096 commits | An idle store writes nothing, and a proposal's size has a bound that no rate changes. |
-| Every write can require a checkpoint | Only a change of the settings does | Every other write follows confirmed results, so a copy that lacks those is refused. |
 | Streams keep the latest time of an ID | The coordinator sends it, and an answer waits until a quorum has it | The back ends stay ignorant of IDs. Expired IDs count too, so that a recovery's older horizon does not reopen them. |
 | A witness is its key, does not start without its file, and a command changes the list | A witness is a random ID in its file, and coordinators change the list | A witness without its file is then just a new one, and no command must reach a running embedded store. Each coordinator installs a list once, so two configurations do not take turns. |
 | A command adds the first link | The first coordinator does, if all witnesses answer and none knows the name | One path serves new stores, upgrades and all three back ends. |

@@ -12,7 +12,7 @@ All but the last were rejected by reasoning, and not built.
 
 | Option | Result |
 |---|---|
-| Ask the witnesses before each write, or require the last checkpoint in it | Two running copies both pass, and both commit. |
+| Only ask the witnesses before each write, or require the last checkpoint in it | Two running copies both pass, and both commit. |
 | A refused coordinator undoes its writes | It may crash first. |
 | Withhold every closed record of a copy that may be a fork | That includes every old disk snapshot, and ends every open channel. |
 | A record holds the commit count that its writer has seen | That is a lower bound. A delayed write lands arbitrarily later. |
@@ -33,11 +33,22 @@ All but the last were rejected by reasoning, and not built.
 Take a copy just after a commit. It is the same, byte for byte, whether the original confirms that commit or a competing one. So only the witnesses can tell, and to answer for each of N past commits
 they need space that grows with N. With bounded witnesses, an old enough copy must give up its last commits or risk a second answer. It gives them up, as part of the loss that the operator accepts.
 
-## Open
+## A write requires the confirmed checkpoint
 
 A clone repeats an intent byte for byte. If its insertion takes effect on the clone's store and loses on the original, the original's coordinator confirms that intent. Should it then move to the clone's store
-unnoticed, its next write acknowledges or deletes the intent there. No seed has reached this; `intent_that_a_clone_has_repeated_is_not_acknowledged_on_its_store` is the expected failure.
-Listing the losing records again would cover the acknowledgement, but not the deletion. The fix is in the stores: a write must change nothing unless the store has the links of its `since`.
+unnoticed, its next write would acknowledge or delete the intent there. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| An acknowledgement lists the losing records again | It does not cover the deletion, and the intents of other coordinators would need a read of all their records. |
+| An acknowledgement names its checkpoint, which the recovery looks up | Links are pruned, and a restored copy has none. It does not cover the deletion either. |
+| An intent with a losing record is never deleted | Every race between coordinators would leave a record that retention cannot delete, and that each scan reads. |
+| A write requires the links of its `since` | A Raft follower often applies an entry before its leader, so its next write would wait. |
+| **A write requires the coordinator's confirmed checkpoint** | Chosen. A deletion is the same request on both stores, so only the store can tell them apart. |
+
+A store that has those links has the confirmed effect of every intent that the write names. So each run of a repeated write can be acknowledged, whichever value won. After `MissingLinks` the coordinator checks the store,
+and repeats the write if the links were merely pruned. A store never loses a commit while it is open, so RocksDB and Raft's leader check their links in memory before the commit, and the log is unchanged.
+PostgreSQL looks up at most 32 rows in the statement that it already runs. No store takes another round trip; the effect on the rate was not measured.
 
 ## Cost
 
@@ -46,4 +57,5 @@ Raft commits the first part of a split write before the others, and a batch has 
 
 ## Tests
 
-`durability/forks.rs` and `test_recovered_fork_returns_second_value`. Both checkers of the simulator have lost their excuses for this bug, and it finds a recovery that sees no intents. 6,200 seeds of `store_history` pass.
+`durability/forks.rs`, `check_required_links` on every store, and `test_recovered_fork_returns_second_value`. Both checkers of the simulator have lost their excuses for this bug, and it finds a recovery that sees no intents. 6,200 seeds of `store_history` passed with intents alone, and 4,200 with the required links.
+No seed has reached the clone's intent, so two tests in `forks.rs` construct it.

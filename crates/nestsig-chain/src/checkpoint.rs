@@ -75,6 +75,15 @@ impl Heads {
         };
         self.iterate_links().map(select_link).collect()
     }
+
+    /// Returns the heads with the higher sequence number of each stream.
+    #[must_use]
+    pub fn compute_maximum(&self, other: &Self) -> Self {
+        let select_link = |index| {
+            std::cmp::max_by_key(self.get_link(index), other.get_link(index), |link| link.sequence)
+        };
+        (0..self.0.len().max(other.0.len())).map(select_link).collect()
+    }
 }
 
 impl FromIterator<Link> for Heads {

@@ -86,7 +86,7 @@ impl Arguments {
         let credentials = Credentials::load(&self.get_credential_files())?;
         let address = self.addresses.get(self.member_id as usize).context("unknown --member-id")?;
         let config = self.build_config(self.member_id);
-        Ok(Arc::new(ReplicatedStore::start(config, *address, &credentials).await?))
+        Ok(Arc::new(ReplicatedStore::start(config, *address, &credentials, async {}).await?))
     }
 
     /// The process runs until its standard input closes.

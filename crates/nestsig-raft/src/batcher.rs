@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, Outcome, PAGE_BYTES};
 use crate::router::Router;
 use crate::runtime::spawn_task;
-use crate::types::{StoreSnapshot, get_entry_bytes};
+use crate::types::{Command, StoreSnapshot, get_entry_bytes};
 
 const MAX_PENDING_OPERATIONS: usize = 16;
 /// The pause after an operation, for each one that is pending. It spaces operations evenly, so that
@@ -25,13 +25,26 @@ const MAX_QUEUED_CALLS: usize = 65_536;
 /// How long a call waits for a quorum.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Builds an operation from its entries, its branch and its `since`.
-pub(crate) type BuildOperation = fn(Vec<Entry>, u64, Heads) -> Operation;
+pub(crate) type BuildOperation = fn(Vec<Entry>, CallParameters) -> Operation;
+
+/// The fields of a [`Write`](nestsig_store::Write) besides its change. A read has only `since`.
+#[derive(Clone, Default)]
+pub(crate) struct CallParameters {
+    pub(crate) branch: u64,
+    pub(crate) required: Heads,
+    pub(crate) since: Heads,
+}
+
+impl CallParameters {
+    pub(crate) fn build_write(self, command: Command) -> Operation {
+        let Self { branch, required, since } = self;
+        Operation::Write { command, branch, required, since }
+    }
+}
 
 struct Call {
     entries: Vec<Entry>,
-    branch: u64,
-    since: Heads,
+    parameters: CallParameters,
     byte_count: usize,
     deadline: Instant,
     responder: oneshot::Sender<Result<StoreSnapshot, StoreError>>,
@@ -52,13 +65,12 @@ impl Batcher {
     pub(crate) async fn submit_entries(
         &self,
         entries: Vec<Entry>,
-        branch: u64,
-        since: Heads,
+        parameters: CallParameters,
     ) -> Result<StoreSnapshot, StoreError> {
         let (responder, receiver) = oneshot::channel();
         let (byte_count, deadline) =
             (entries.iter().map(get_entry_bytes).sum(), Instant::now() + CALL_TIMEOUT);
-        let call = Call { entries, branch, since, byte_count, deadline, responder };
+        let call = Call { entries, parameters, byte_count, deadline, responder };
         self.calls.try_send(call).map_err(|error| match error {
             mpsc::error::TrySendError::Full(_) => StoreError::QueueFull { limit: MAX_QUEUED_CALLS },
             mpsc::error::TrySendError::Closed(_) => StoreError::ShutDown,
@@ -73,8 +85,8 @@ pub(crate) fn check_write_outcome(
     branch: u64,
 ) -> Result<StoreSnapshot, StoreError> {
     if outcome.log_id.is_none() {
-        let actual = outcome.snapshot.get_checkpoint().branch;
-        return Err(StoreError::WrongBranch { expected: branch, actual });
+        outcome.snapshot.check_preconditions(branch, &Heads::default())?;
+        return Err(StoreError::MissingLinks);
     }
     Ok(outcome.snapshot)
 }
@@ -98,7 +110,7 @@ async fn merge_calls(
             byte_count += call.byte_count;
             if entry_count > MAX_OPERATION_ENTRIES
                 || byte_count > PAGE_BYTES
-                || call.branch != calls[0].branch
+                || call.parameters.branch != calls[0].parameters.branch
             {
                 deferred_call = Some(call);
                 break;
@@ -120,15 +132,16 @@ async fn merge_calls(
 
 async fn execute_calls(calls: Vec<Call>, router: &Router, build_operation: BuildOperation) {
     let (mut entries, mut responders, mut timeout) = (Vec::new(), Vec::new(), Duration::ZERO);
-    let (now, branch, mut since) = (Instant::now(), calls[0].branch, calls[0].since.clone());
+    let (now, mut merged) = (Instant::now(), calls[0].parameters.clone());
     for call in calls {
         timeout = timeout.max(call.deadline.saturating_duration_since(now));
-        since = since.compute_minimum(&call.since);
-        responders.push((call.responder, call.entries.len(), call.since));
+        merged.since = merged.since.compute_minimum(&call.parameters.since);
+        merged.required = merged.required.compute_maximum(&call.parameters.required);
+        responders.push((call.responder, call.entries.len(), call.parameters.since));
         entries.extend(call.entries);
     }
-    let expected_count = entries.len();
-    let operation = build_operation(entries, branch, since);
+    let (expected_count, branch) = (entries.len(), merged.branch);
+    let operation = build_operation(entries, merged);
     let is_write = matches!(operation, Operation::Write { .. });
     let execution = async {
         let outcome = router.execute_operation(operation, timeout).await?;

@@ -8,9 +8,10 @@ use futures::future::try_join_all;
 use nestsig_chain::Heads;
 use nestsig_store::{Change, Entry, Horizon, StoreError, Write};
 
-use crate::batcher::{Batcher, CALL_TIMEOUT, check_write_outcome};
+use crate::batcher::{Batcher, CALL_TIMEOUT, CallParameters, check_write_outcome};
 use crate::member::Member;
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, PAGE_BYTES, ReadOperation};
+use crate::retention::may_delete_key;
 use crate::types::{Command, StoreSnapshot, get_entry_bytes};
 
 type CallResult = Result<StoreSnapshot, StoreError>;
@@ -27,41 +28,39 @@ impl Client {
     pub(crate) fn spawn(member: Arc<Member>) -> Self {
         let spawn_batcher = |build| Batcher::spawn(member.router.clone(), build);
         Self {
-            reads: spawn_batcher(|entries, _, since| {
+            reads: spawn_batcher(|entries, CallParameters { since, .. }| {
                 let keys = entries.into_iter().map(|entry| entry.key).collect();
                 Operation::Read(ReadOperation { keys, since })
             }),
-            inserts: spawn_batcher(|entries, branch, since| Operation::Write {
-                command: Command::Insert(entries.into()),
-                branch,
-                since,
+            inserts: spawn_batcher(|entries, parameters| {
+                parameters.build_write(Command::Insert(entries.into()))
             }),
-            erasures: spawn_batcher(|entries, branch, since| Operation::Write {
-                command: Command::Erase(entries.into()),
-                branch,
-                since,
+            erasures: spawn_batcher(|entries, parameters| {
+                parameters.build_write(Command::Erase(entries.into()))
             }),
             member,
         }
     }
 
     pub(crate) async fn read_snapshot(&self, keys: Vec<Bytes>, since: Heads) -> CallResult {
-        self.await_call(self.reads.submit_entries(build_empty_entries(keys), 0, since)).await
+        self.await_call(self.reads.submit_entries(
+            build_empty_entries(keys),
+            CallParameters { since, ..CallParameters::default() },
+        ))
+        .await
     }
 
     pub(crate) async fn write_change(&self, write: Write) -> CallResult {
-        let Write { change, branch, since } = write;
+        let Write { change, branch, required, since } = write;
+        let parameters = CallParameters { branch, required, since };
         match change {
             Change::Insert(entries) => {
-                self.write_entries(&self.inserts, entries, branch, &since).await
+                self.write_entries(&self.inserts, entries, &parameters).await
             }
-            Change::Erase(entries) => self.erase_records(entries, branch, &since).await,
-            Change::Expire { horizon, keys } => {
-                self.expire_keys(horizon, keys, branch, &since).await
-            }
+            Change::Erase(entries) => self.erase_records(entries, &parameters).await,
+            Change::Expire { horizon, keys } => self.expire_keys(horizon, keys, &parameters).await,
             Change::Configure(configuration) => {
-                let command = Command::Configure(*configuration);
-                let operation = Operation::Write { command, branch, since };
+                let operation = parameters.build_write(Command::Configure(*configuration));
                 let execution = self.member.router.execute_operation(operation, CALL_TIMEOUT);
                 self.await_call(async { check_write_outcome(execution.await?, branch) }).await
             }
@@ -72,15 +71,14 @@ impl Client {
         &self,
         batcher: &Batcher,
         entries: Vec<Entry>,
-        branch: u64,
-        since: &Heads,
+        parameters: &CallParameters,
     ) -> CallResult {
         let byte_count: usize = entries.iter().map(get_entry_bytes).sum();
         if (1..=MAX_OPERATION_ENTRIES).contains(&entries.len()) && byte_count <= PAGE_BYTES {
-            return self.await_call(batcher.submit_entries(entries, branch, since.clone())).await;
+            return self.await_call(batcher.submit_entries(entries, parameters.clone())).await;
         }
         let mut calls = (split_entries(&entries).into_iter())
-            .map(|part| self.await_call(batcher.submit_entries(part, branch, since.clone())));
+            .map(|part| self.await_call(batcher.submit_entries(part, parameters.clone())));
         // The first entry may be a write intent, without which no other must commit.
         try_join_all(calls.by_ref().take(1)).await?;
         // `QueueFull` would promise that no part was written.
@@ -88,24 +86,21 @@ impl Client {
             StoreError::QueueFull { .. } => StoreError::Unavailable(error.to_string()),
             error => error,
         })?;
-        self.read_entries(&entries, branch, since).await
+        self.read_entries(&entries, parameters).await
     }
 
     /// Returns the snapshot of a write of `entries` that took no operation, or several.
-    async fn read_entries(&self, entries: &[Entry], branch: u64, since: &Heads) -> CallResult {
+    async fn read_entries(&self, entries: &[Entry], parameters: &CallParameters) -> CallResult {
         let keys = entries.iter().map(|entry| entry.key.clone()).collect();
-        let snapshot = self.read_snapshot(keys, since.clone()).await?;
-        match snapshot.get_checkpoint().branch {
-            actual if actual == branch => Ok(snapshot),
-            actual => Err(StoreError::WrongBranch { expected: branch, actual }),
-        }
+        let snapshot = self.read_snapshot(keys, parameters.since.clone()).await?;
+        snapshot.check_preconditions(parameters.branch, &Heads::default()).map(|()| snapshot)
     }
 
     /// [`Command::Erase`] may name only keys that exist, and a key may appear during the call.
-    async fn erase_records(&self, entries: Vec<Entry>, branch: u64, since: &Heads) -> CallResult {
+    async fn erase_records(&self, entries: Vec<Entry>, parameters: &CallParameters) -> CallResult {
         let mut erased_keys = HashSet::new();
         loop {
-            let snapshot = self.read_entries(&entries, branch, since).await?;
+            let snapshot = self.read_entries(&entries, parameters).await?;
             let existing: Vec<_> = (entries.iter().zip(&snapshot.values))
                 .filter(|(entry, value)| value.is_some() && erased_keys.insert(&entry.key))
                 .map(|(entry, _)| entry.clone())
@@ -114,7 +109,7 @@ impl Client {
                 return Ok(snapshot);
             }
             let has_all_entries = existing.len() == entries.len();
-            let snapshot = self.write_entries(&self.erasures, existing, branch, since).await?;
+            let snapshot = self.write_entries(&self.erasures, existing, parameters).await?;
             if has_all_entries {
                 return Ok(snapshot);
             }
@@ -125,20 +120,19 @@ impl Client {
         &self,
         horizon: Horizon,
         keys: Vec<Bytes>,
-        branch: u64,
-        since: &Heads,
+        parameters: &CallParameters,
     ) -> CallResult {
         // A snapshot would not convey the deletion.
-        if let Some(key) = keys.iter().find(|key| !horizon.covers_key(key)) {
+        if let Some(key) = keys.iter().find(|key| !may_delete_key(horizon, key)) {
             return Err(StoreError::Unavailable(format!("{horizon:?} does not cover key {key:?}")));
         }
         let mut entries = build_empty_entries(keys).into_iter();
         loop {
             let records = Vec::from_iter(entries.by_ref().take(MAX_OPERATION_ENTRIES)).into();
             let command = Command::Expire { horizon, records };
-            let operation = Operation::Write { command, branch, since: since.clone() };
+            let operation = parameters.clone().build_write(command);
             let outcome = self.member.router.send_to_leader(operation).await?;
-            let snapshot = check_write_outcome(outcome, branch)?;
+            let snapshot = check_write_outcome(outcome, parameters.branch)?;
             if entries.len() == 0 {
                 return Ok(snapshot);
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::future::join_all;
-use nestsig_chain::{Heads, Settings};
+use nestsig_chain::Heads;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{
     ClientWriteResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -235,20 +235,39 @@ impl Replica {
         self.state_machine.read_snapshot(read.keys, read.since).await
     }
 
-    /// Only `store recover` changes the branch, while the member is stopped, so the log need not check it.
+    /// Returns the applied state with the links from `required` on, once it has as many or the log has no more.
+    /// A follower can apply an entry before its leader.
+    async fn wait_for_links(&self, required: &Heads) -> Result<StoreSnapshot> {
+        if required.is_empty() {
+            return Ok(self.state_machine.get_head_state());
+        }
+        let (last_log_id, mut progress) =
+            (self.log.get_summary().last, self.raft.watch_apply_progress());
+        loop {
+            let is_last = progress.get() >= last_log_id || self.raft.as_leader().is_err();
+            let state = self.state_machine.database.read_state(required)?;
+            if is_last || state.chain.get_heads().dominates(required) {
+                return Ok(state);
+            }
+            progress.changed().await.map_err(ReplicationError::from_unavailable)?;
+        }
+    }
+
+    /// Only `store recover` changes the branch or removes a commit, while the member is stopped, so the log need
+    /// not check the preconditions.
     async fn write_as_leader(
         &self,
         command: Command,
         branch: u64,
+        required: Heads,
         since: Heads,
     ) -> Result<Outcome> {
         let store_id = self.floor.store_id;
-        if Settings::read_branch(self.state_machine.get_head_state().settings.as_deref()) != branch
-        {
-            // A member that does not lead, or has not applied its log, may have outdated settings.
-            let read = ReadOperation { keys: Vec::new(), since: since.clone() };
+        if self.wait_for_links(&required).await?.check_preconditions(branch, &required).is_err() {
+            // A member that does not lead, or has not applied its log, may have an outdated state.
+            let read = ReadOperation { keys: Vec::new(), since: required.clone() };
             let snapshot = self.read_as_leader(read, None).await?;
-            if snapshot.get_checkpoint().branch != branch {
+            if snapshot.check_preconditions(branch, &required).is_err() {
                 return Ok(Outcome { store_id, log_id: None, snapshot });
             }
         }
@@ -280,8 +299,8 @@ impl Replica {
                 let snapshot = self.read_as_leader(read, follower).await?;
                 return Ok(Outcome { store_id, log_id: None, snapshot });
             }
-            Operation::Write { command, branch, since } => {
-                return self.write_as_leader(command, branch, since).await;
+            Operation::Write { command, branch, required, since } => {
+                return self.write_as_leader(command, branch, required, since).await;
             }
             Operation::Barrier => self.raft.write_blank().await,
             Operation::AddLearner { member_id, address } => {

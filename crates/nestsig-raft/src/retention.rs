@@ -1,8 +1,9 @@
-//! The condition under which a leader lets records expire.
+//! The conditions under which a leader lets records expire.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use nestsig_store::{Horizon, INTENT_KEY_PREFIX};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -11,6 +12,11 @@ use crate::replica::Replica;
 
 /// Longer than openraft's pause before it repeats a snapshot that an earlier expiry interrupted.
 const SNAPSHOT_RETRY_WINDOW: Duration = Duration::from_millis(500);
+
+/// Returns whether an expiry may delete `key`. A snapshot's receiver deletes each such key that the snapshot lacks.
+pub(crate) fn may_delete_key(horizon: Horizon, key: &[u8]) -> bool {
+    key.starts_with(INTENT_KEY_PREFIX) || horizon.covers_key(key)
+}
 
 /// Suspends expiry while a snapshot is sent, because an expiry would invalidate it.
 #[derive(Default)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use nestsig_store::{
     Consistency, PeerView, Read, RecordStore, StoreError, StoreMetrics, Write, validate_keys,
@@ -38,16 +39,23 @@ pub struct ReplicatedStore {
 impl ReplicatedStore {
     /// Opens the directory and listens for other members, which must have its certificate name.
     /// Does not wait for a quorum: see [`RecordStore::is_ready`].
+    ///
+    /// It neither accepts nor opens a connection until `current_revocations` completes, since the `credentials`
+    /// of an older disk may still trust a revoked key.
     pub async fn start(
         config: ReplicationConfig,
         listen_address: SocketAddr,
         credentials: &Credentials,
+        current_revocations: impl Future<Output = ()> + Send + 'static,
     ) -> Result<Self> {
-        let transport = Arc::new(GrpcTransport::new(credentials));
+        let current_revocations = current_revocations.boxed().shared();
+        let transport =
+            Arc::new(GrpcTransport::new(credentials).delay_calls(current_revocations.clone()));
         Self::start_with_transport(config, transport, |handler| {
             let listener = Listener::bind(listen_address, credentials)
                 .map_err(ReplicationError::from_unavailable)?;
-            Ok(Box::pin(serve_calls(listener, credentials.get_identity().name, handler)))
+            let server = serve_calls(listener, credentials.get_identity().name, handler);
+            Ok(Box::pin(current_revocations.then(|()| server)))
         })
         .await
     }

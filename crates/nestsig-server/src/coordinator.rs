@@ -93,6 +93,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
         api.clone(),
         call_log.clone(),
     ));
+    store_tasks.spawn(store.clone().wait_for_revocations(handle.clone()));
     store_tasks.spawn(store.clone().exchange_statuses(handle.clone()));
     store_tasks.spawn(store.clone().run_maintenance());
     let first_start = guard_first_start(

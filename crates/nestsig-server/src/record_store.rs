@@ -21,6 +21,7 @@ use nestsig_tls::Credentials;
 use nestsig_wire::machine::Metric;
 use tokio::sync::watch;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::record_keys::RecordKeys;
 use crate::store_settings::{
@@ -30,6 +31,7 @@ use crate::unreadable_keys::run_request;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const WITNESS_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const DISK_USAGE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Where the size of the store is measured.
@@ -44,6 +46,8 @@ pub(crate) struct StoreAdapter {
     is_witnessed: AtomicBool,
     /// Whether a write of this process has succeeded.
     has_written: AtomicBool,
+    /// Cancelled once a quorum of witnesses has returned this node's revocations. See `journal/revocations.md`.
+    revocation_wait: CancellationToken,
     retention: Retention,
     location: StoreLocation,
     credentials: Credentials,
@@ -55,6 +59,7 @@ async fn open_store(
     coordinator: &CoordinatorConfig,
     config_path: &Path,
     credentials: &Credentials,
+    revocation_wait: CancellationToken,
 ) -> Result<(Arc<dyn RecordStore>, StoreLocation)> {
     let config = &coordinator.store;
     Ok(match config {
@@ -65,7 +70,13 @@ async fn open_store(
         }
         StoreConfig::Replicated { directory, listen, .. } => {
             let replication_config = build_replication_config(config)?;
-            let store = ReplicatedStore::start(replication_config, *listen, credentials).await?;
+            let store = ReplicatedStore::start(
+                replication_config,
+                *listen,
+                credentials,
+                revocation_wait.cancelled_owned(),
+            )
+            .await?;
             (Arc::new(store), StoreLocation::Directory(directory.clone()))
         }
         StoreConfig::Postgres { .. } => {
@@ -94,10 +105,13 @@ impl StoreAdapter {
         config_path: &Path,
         credentials: &Credentials,
     ) -> Result<Arc<Self>> {
-        let (store, location) = open_store(config, config_path, credentials).await?;
+        let revocation_wait = CancellationToken::new();
+        let (store, location) =
+            open_store(config, config_path, credentials, revocation_wait.clone()).await?;
         Ok(Arc::new(Self {
             is_witnessed: AtomicBool::new(false),
             has_written: AtomicBool::new(false),
+            revocation_wait,
             retention: Retention::default(),
             store,
             location,
@@ -208,6 +222,28 @@ impl StoreAdapter {
             }
             sleep(READINESS_POLL_INTERVAL).await;
         }
+    }
+
+    /// Lets a replicated store connect to other members once a quorum of witnesses has replied. A link carries the
+    /// revocations before any reply.
+    pub(crate) async fn wait_for_revocations(
+        self: Arc<Self>,
+        handle: Handle<Coordinator>,
+    ) -> Infallible {
+        let mut warning_at = Instant::now() + WITNESS_WARNING_INTERVAL;
+        let has_quorum =
+            |machine: &mut Coordinator, _| machine.get_store_status().has_configured_quorum;
+        while handle.call_machine(has_quorum).await != Some(true) {
+            if warning_at <= Instant::now() {
+                warning_at = Instant::now() + WITNESS_WARNING_INTERVAL;
+                tracing::warn!(
+                    "the record store is not ready, since no quorum of store.witnesses has answered"
+                );
+            }
+            sleep(READINESS_POLL_INTERVAL).await;
+        }
+        self.revocation_wait.cancel();
+        std::future::pending().await
     }
 
     /// Passes statuses between the machine and its peer coordinators.

@@ -90,9 +90,14 @@ impl PostgresImport {
     }
 
     async fn apply_change(&self, change: Change) -> Result<Values, ConnectError> {
-        let commit =
-            apply_timeout(commit_change(&self.connection, &change, None, &Heads::default()))
-                .await?;
+        let commit = apply_timeout(commit_change(
+            &self.connection,
+            &change,
+            None,
+            &Heads::default(),
+            &Heads::default(),
+        ))
+        .await?;
         Ok(commit.snapshot.values)
     }
 }

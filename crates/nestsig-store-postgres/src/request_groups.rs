@@ -177,12 +177,17 @@ impl RequestGroup for WriteGroup {
             match (similar, write.change) {
                 (
                     Some((
-                        Write { change: Change::Insert(merged) | Change::Erase(merged), .. },
+                        Write {
+                            change: Change::Insert(merged) | Change::Erase(merged),
+                            required,
+                            ..
+                        },
                         recipients,
                     )),
                     Change::Insert(entries) | Change::Erase(entries),
                 ) => {
                     merged.extend(entries);
+                    *required = required.compute_maximum(&write.required);
                     recipients.0.push(recipient);
                 }
                 (_, change) => {
@@ -218,8 +223,10 @@ impl RequestGroup for WriteGroup {
             }
             recipients.send_replies(result.and_then(|commit| {
                 let (expected, actual) = (write.branch, commit.branch);
-                let error = StoreError::WrongBranch { expected, actual };
-                (actual == expected).then_some(commit.snapshot).ok_or(error)
+                if actual != expected {
+                    return Err(StoreError::WrongBranch { expected, actual });
+                }
+                commit.has_required_links.then_some(commit.snapshot).ok_or(StoreError::MissingLinks)
             }));
         }
         status

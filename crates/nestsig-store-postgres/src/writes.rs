@@ -5,7 +5,7 @@
 //!
 //! 1. Take the *table lock*: exclusively to change the horizon or the branch or to append the first link,
 //!    and otherwise shared.
-//! 2. Change rows if the branch is the expected one, and hash those that have changed.
+//! 2. Change rows if the branch is the expected one and the required links exist, and hash those that have changed.
 //! 3. If there are any, lock the free stream with the lowest sequence number.
 //! 4. Insert the successor of that stream's head.
 //!
@@ -64,18 +64,34 @@ const ADVANCE_HORIZON: &str = "changed AS (
         || greatest(substr(stored.value, 10, 8), substr(excluded.value, 10, 8))
     RETURNING key, value)";
 
+/// Returns the condition that the links exist whose keys are the parameter `keys_index`, and whose hashes are the next one.
+fn format_link_check(keys_index: usize) -> String {
+    let hashes_index = keys_index + 1;
+    format!(
+        "NOT EXISTS (
+            SELECT FROM unnest(${keys_index}::bytea[], ${hashes_index}::bytea[]) AS required (link_key, hash)
+            WHERE hash IS DISTINCT FROM (SELECT value FROM nestsig_records WHERE key = link_key))"
+    )
+}
+
+/// Returns the parameters of [`format_link_check`] for `heads`.
+fn encode_links(heads: &Heads) -> (Vec<Vec<u8>>, Vec<Vec<u8>>) {
+    (heads.iterate_links())
+        .filter(|(_, link)| link.sequence > 0)
+        .map(|(index, link)| (encode_link_key(index, link.sequence), link.hash.to_vec()))
+        .unzip()
+}
+
 /// Replaces the settings `$2` with `$3` if the links with the keys `$4` have the hashes `$5`, and then deletes
 /// the links below the sequence numbers `$6`.
 fn build_settings_update() -> String {
     let (settings_key, floor_key) = (format_literal(SETTINGS_KEY), format_literal(LINK_KEYS.start));
     let (heads, first_key) = (format_all_heads(), format_first_link_key());
     let (kept_key, sequence_start) = (format_link_key("$6::bytea"), LINK_KEYS.start.len() + 2);
+    let link_check = format_link_check(4);
     let empty_key = format!("{} || int8send(0)", format_stream_prefix("stream"));
     format!(
-        "has_links AS (
-            SELECT (TABLE is_allowed) AND NOT EXISTS (
-                SELECT FROM unnest($4::bytea[], $5::bytea[]) AS required (link_key, hash)
-                WHERE hash IS DISTINCT FROM (SELECT value FROM nestsig_records WHERE key = link_key))),
+        "has_links AS (SELECT (TABLE is_allowed) AND {link_check}),
         updated AS (
             UPDATE nestsig_records SET value = $3::bytea
             WHERE (TABLE has_links) AND key = {settings_key} AND value = $2::bytea RETURNING key, value),
@@ -104,17 +120,21 @@ fn build_begin(lock_function: &str) -> String {
 }
 
 /// Returns step 2 for `tables`, whose table `changed` has the changed rows. It selects the branch and the row
-/// count. `$1` is the expected branch, or null for any. If `BEGIN` was cancelled, it changes nothing.
-fn build_change(tag: u8, tables: &str) -> String {
+/// count. `$1` is the expected branch, or null for any. The required links follow the parameter `last_index` of
+/// `tables`, and it selects whether they exist. If `BEGIN` was cancelled, it changes nothing.
+fn build_change(tag: u8, tables: &str, last_index: usize) -> String {
+    let link_check = format_link_check(last_index + 1);
     let (settings_key, tag) = (format_literal(SETTINGS_KEY), format_literal(&[tag]));
     format!(
         "WITH branch AS (
             SELECT coalesce((SELECT ('x' || encode(substr(value, 2, 8), 'hex'))::bit(64)::bigint
                 FROM nestsig_records WHERE key = {settings_key} AND length(value) > 8), 0)),
+        has_required AS (SELECT {link_check}),
         is_allowed AS (
-            SELECT current_setting('nestsig.is_locked', true) = 'on' AND ($1::bigint = (TABLE branch)) IS NOT FALSE),
+            SELECT current_setting('nestsig.is_locked', true) = 'on' AND ($1::bigint = (TABLE branch)) IS NOT FALSE
+                AND (TABLE has_required)),
         {tables}
-        SELECT (TABLE branch), count(*), set_config('nestsig.digest', encode(sha256(string_agg(
+        SELECT (TABLE branch), count(*), (TABLE has_required), set_config('nestsig.digest', encode(sha256(string_agg(
             {tag} || int4send(length(key)) || int4send(length(value)) || key || value, '' ORDER BY key)), 'hex'), true)
         FROM changed"
     )
@@ -164,11 +184,11 @@ impl WriteStatements {
     pub(crate) async fn prepare(client: &Client) -> Result<Self, tokio_postgres::Error> {
         let prepare = async |query: String| client.prepare(&query).await;
         let (insert, erase, delete, advance, update, lock_stream, insert_link) = futures::try_join!(
-            prepare(build_change(b'i', INSERT_RECORDS)),
-            prepare(build_change(b'e', ERASE_RECORDS)),
-            prepare(build_change(b'd', DELETE_RECORDS)),
-            prepare(build_change(b'h', ADVANCE_HORIZON)),
-            prepare(build_change(b's', &build_settings_update())),
+            prepare(build_change(b'i', INSERT_RECORDS, 5)),
+            prepare(build_change(b'e', ERASE_RECORDS, 3)),
+            prepare(build_change(b'd', DELETE_RECORDS, 2)),
+            prepare(build_change(b'h', ADVANCE_HORIZON, 3)),
+            prepare(build_change(b's', &build_settings_update(), 6)),
             prepare(build_stream_lock()),
             prepare(build_link_insert()),
         )?;
@@ -188,6 +208,8 @@ impl WriteStatements {
 pub(crate) struct Commit {
     /// The branch that the write found. Unless that is the expected one, nothing has changed.
     pub(crate) branch: u64,
+    /// Otherwise nothing has changed.
+    pub(crate) has_required_links: bool,
     pub(crate) changed_row_count: usize,
     /// The synchronous standbys have it too.
     pub(crate) snapshot: Snapshot,
@@ -203,6 +225,7 @@ enum TableLock {
 struct Transaction<'a> {
     connection: &'a Connection,
     branch: Option<i64>,
+    required: &'a Heads,
     since: &'a Heads,
     may_start_chain: bool,
 }
@@ -211,7 +234,8 @@ pub(crate) async fn commit_write(
     connection: &Connection,
     write: &Write,
 ) -> Result<Commit, ConnectError> {
-    commit_change(connection, &write.change, Some(write.branch), &write.since).await
+    commit_change(connection, &write.change, Some(write.branch), &write.required, &write.since)
+        .await
 }
 
 /// Like [`commit_write`]. Without a `branch`, it accepts any.
@@ -219,11 +243,13 @@ pub(crate) async fn commit_change(
     connection: &Connection,
     change: &Change,
     branch: Option<u64>,
+    required: &Heads,
     since: &Heads,
 ) -> Result<Commit, ConnectError> {
     let transaction = Transaction {
         connection,
         branch: branch.map(u64::cast_signed),
+        required,
         since,
         may_start_chain: matches!(change, Change::Configure(_)),
     };
@@ -278,10 +304,7 @@ impl Transaction<'_> {
         // A store that has the required links has a first link.
         let is_shared = keeps_branch && !required.is_empty();
         let lock = if is_shared { TableLock::Shared } else { TableLock::Exclusive };
-        let (link_keys, hashes): (Vec<_>, Vec<_>) = (required.iterate_links())
-            .filter(|(_, link)| link.sequence > 0)
-            .map(|(index, link)| (encode_link_key(index, link.sequence), link.hash.to_vec()))
-            .unzip();
+        let (link_keys, hashes) = encode_links(required);
         let sequences = encode_sequences(first_kept);
         let parameters: [&(dyn ToSql + Sync); _] =
             [&expected_settings, &&settings[..], &link_keys, &hashes, &sequences];
@@ -301,7 +324,8 @@ impl Transaction<'_> {
             TableLock::Shared => "pg_advisory_xact_lock_shared",
             TableLock::Exclusive => "pg_advisory_xact_lock",
         });
-        let parameters = [&[&self.branch as _], parameters].concat();
+        let (link_keys, hashes) = encode_links(self.required);
+        let parameters = [&[&self.branch as _], parameters, &[&link_keys, &hashes]].concat();
         let keys = Vec::from_iter(entries.iter().map(|entry| entry.key.clone()));
         let streams = connection.server.sort_streams();
         // Requests are pipelined, in the order in which they are first polled.
@@ -328,6 +352,7 @@ impl Transaction<'_> {
         }
         Ok(Commit {
             branch: result.try_get::<_, i64>(0)?.cast_unsigned(),
+            has_required_links: result.try_get(2)?,
             changed_row_count: result.try_get::<_, i64>(1)? as usize,
             snapshot,
         })

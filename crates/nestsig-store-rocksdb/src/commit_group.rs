@@ -2,7 +2,7 @@
 
 use std::iter::Peekable;
 
-use nestsig_chain::{Heads, Settings};
+use nestsig_chain::Heads;
 use nestsig_store::MAX_MERGED_KEYS;
 use nestsig_store::{Change, CommitDigest, Snapshot, StoreError, Values, Write};
 use tokio::sync::oneshot;
@@ -45,12 +45,19 @@ impl CommitGroup {
         (request_count > 1).then(|| Self(self.0.split_off(request_count / 2)))
     }
 
-    /// Fails and removes the requests for another branch than that of `engine`.
-    pub(crate) fn reject_other_branches(&mut self, engine: &Engine) -> Result<(), StoreError> {
-        let branch = Settings::read_branch(engine.read_head_state()?.settings.as_deref());
-        for request in self.0.extract_if(.., |request| request.write.branch != branch) {
-            let error = StoreError::WrongBranch { expected: request.write.branch, actual: branch };
-            let _ = request.reply.send(Err(error));
+    /// Fails and removes the requests whose branch or required links `engine` lacks.
+    pub(crate) fn check_preconditions(&mut self, engine: &Engine) -> Result<(), StoreError> {
+        let required = self.0.iter().map(|request| request.write.required.clone());
+        let earliest = required
+            .filter(|heads| !heads.is_empty())
+            .reduce(|earliest, heads| earliest.compute_minimum(&heads));
+        let state =
+            earliest.map_or_else(|| engine.read_head_state(), |since| engine.read_state(&since))?;
+        for request in std::mem::take(&mut self.0) {
+            match state.check_preconditions(request.write.branch, &request.write.required) {
+                Ok(()) => self.0.push(request),
+                Err(error) => drop(request.reply.send(Err(error))),
+            }
         }
         Ok(())
     }

@@ -101,7 +101,7 @@ impl Writer {
         group: &mut CommitGroup,
     ) -> Result<(Vec<Values>, Snapshot), StoreError> {
         let database = self.state.database.read().clone()?;
-        group.reject_other_branches(&database)?;
+        group.check_preconditions(&database)?;
         if group.is_empty() {
             return Ok(Default::default());
         }

@@ -34,6 +34,9 @@ pub enum StoreError {
         /// The error of the read.
         cause: String,
     },
+    /// The store lacks a link that the write requires.
+    #[error("record store lacks the confirmed commits that the write requires")]
+    MissingLinks,
     /// The store is not on the branch of the write. Nothing was written.
     #[error("record store is on branch {actual}, expected {expected}")]
     WrongBranch {

@@ -28,6 +28,15 @@ impl Snapshot {
         let branch = Settings::read_branch(self.settings.as_deref());
         Checkpoint { branch, heads: self.chain.get_heads() }
     }
+
+    /// Fails unless its store accepts a [`Write`] with `branch` and `required`. Its `since` must not exceed `required`.
+    pub fn check_preconditions(&self, branch: u64, required: &Heads) -> Result<(), StoreError> {
+        match Settings::read_branch(self.settings.as_deref()) {
+            actual if actual != branch => Err(StoreError::WrongBranch { expected: branch, actual }),
+            _ if !self.chain.contains(required) => Err(StoreError::MissingLinks),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Omits the values, like that of [`Entry`].
@@ -58,8 +67,18 @@ pub struct Write {
     /// Unless the store is on this branch, the write fails and changes nothing. A store whose branch can
     /// change only while it is closed may check that at any time before the commit.
     pub branch: u64,
+    /// Unless the store has these links, the write changes nothing, and fails if it would have. Those of
+    /// concurrent writes on a branch must be of one history, so that a merged write needs only the latest.
+    pub required: Heads,
     /// The snapshot may omit the links below these.
     pub since: Heads,
+}
+
+impl Write {
+    /// Returns a write on branch 0 that requires no link, and whose snapshot has all links.
+    pub fn new(change: Change) -> Self {
+        Self { change, branch: 0, required: Heads::default(), since: Heads::default() }
+    }
 }
 
 /// A modification of a store.

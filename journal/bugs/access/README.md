@@ -60,6 +60,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [One record told a parent that its child was a group](notice-reveals-group.md)
 - [A signer's backup failed to restore under a newer rule](old-signer-backup-is-rejected.md)
 - [An older disk lifted a group's or coordinator's revocations](older-disk-lifts-revocation.md)
+- [An older disk opened a replicated store to a revoked key](older-disk-opens-store-to-revoked-key.md)
 - [An open link to a witness hides a later freeze](open-witness-link-hides-later-freeze.md)
 - [Another node's configuration was applied](other-nodes-config-is-applied.md)
 - [Outputs overwrote key files](output-overwrites-key.md)

@@ -17,6 +17,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A blocked bookmark file leaves the coordinator ready](blocked-bookmark-file-stays-ready.md)
 - [A cascading standby becomes a second primary](cascading-standby-is-second-primary.md)
 - [A clock behind the horizon admits an older store](clock-behind-horizon-accepts-older-store.md)
+- [A clone's write intent was acknowledged on its fork](clone-intent-is-acknowledged-on-its-fork.md)
 - [A copy without the last answers is accepted](copy-without-last-answer-is-accepted.md)
 - [An early start-up time excused an older copy](corrected-clock-accepts-older-store.md)
 - [A damaged bookmark file was reported as lost records](damaged-bookmark-file-refuses-intact-store.md)

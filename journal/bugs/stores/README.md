@@ -45,6 +45,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A partial backup blocks the later ones](partial-backup-blocks-later-backups.md)
 - [A partial backup hid a gap in the log or the manifest](partial-backup-skips-damaged-log.md)
 - [A partial backup does not notice a missing log](partial-backup-skips-missing-log.md)
+- [PostgreSQL's signatures were encrypted under an unsaved key](postgres-encrypts-with-unsaved-key.md)
 - [PostgreSQL kept erased signatures in plaintext](postgres-keeps-erased-signature.md)
 - [A publication stopped retention](publication-stops-retention.md)
 - [A point read of a replaced block crashes the process](read-of-replaced-block-crashes.md)
@@ -55,6 +56,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A repeated release that finds the disk full hides its record](repeated-release-on-full-disk-hides-record.md)
 - [A repeated removal reported a failure](repeated-remove-reports-failure.md)
 - [A replaced block keeps an erased signature](replaced-block-keeps-erased-signature.md)
+- [A replicated store never deleted a write intent](replicated-store-keeps-write-intents.md)
 - [SIGTERM was ignored during start-up](sigterm-ignored-during-start.md)
 - [One coordinator's slow link blocked another's inserts](slow-postgres-link-blocks-other-coordinator.md)
 - [Slow syncs prevented every election](slow-syncs-prevent-election.md)

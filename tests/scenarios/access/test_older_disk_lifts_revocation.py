@@ -4,17 +4,21 @@ Expected: the key stays revoked, even if every other process has restarted meanw
 removes it from the configuration. With `--control`, the node keeps its current files.
 """
 
+import json
+import shutil
 from pathlib import Path
 
 import pytest
 
 from support.api import can_sign, get_error_code
 from support.assertions import IS_CONTROL, check_promise, known_issue, require
-from support.cluster import Cluster, write_topology
-from support.commands import run_setup_command
+from support.cluster import Cluster, create_two_signer_cluster, write_topology
+from support.commands import run_nestsig, run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path
-from support.processes import get_process, is_store_witness, reload_config, reload_process
+from support.identities import create_identity
+from support.processes import get_process, is_ready, is_store_witness, reload_config, reload_process
+from support.store_witnesses import find_store_witnesses
 
 
 def get_revocation_path(process: dict) -> Path:
@@ -62,6 +66,66 @@ def test_older_disk_lifts_revocation(name: str, peer_name: str, keeper_name: str
         require(reload_config(node, revoking_text), "the reload failed")
         require(reload_config(node, earlier_text), "the reload failed")
         check_promise(can_sign(cluster, 15), "the revocation cannot be lifted")
+
+
+def test_isolated_older_disk_opens_store_to_revoked_key() -> None:
+    """A store member revokes a coordinator's key, and restarts while all its peers are down."""
+    with create_two_signer_cluster("--coordinators", 3) as cluster:
+        node, witnesses = cluster.find_processes("coordinator")[0], find_store_witnesses(cluster)
+        cluster.wait_until_signing("t")
+        earlier_text = get_config_path(node).read_text()
+        revoked_directory = shutil.copytree(
+            node["data_dir"],
+            cluster.cluster_file.parent / "revoked",
+            ignore=shutil.ignore_patterns("store"),
+        )
+        identity = create_identity(cluster, node["name"])
+        for name in ("tls.crt", "tls.key"):
+            shutil.copy(identity / name, revoked_directory)
+
+        def is_answered(config_path: Path) -> bool:
+            result = run_nestsig("store", "members", "--json", "--config", config_path)
+            return any(member["phase"] for member in json.loads(result.stdout or "[]"))
+
+        require(is_answered(revoked_directory / "config.toml"), "the key never had access")
+        run_setup_command(
+            *("certificate", "revoke", "--dir", node["data_dir"]),
+            *("--certificate", identity / "tls.crt"),
+        )
+        require(reload_process(node), "the reload failed")
+        require(
+            wait_until(lambda: all(get_revocation_path(p).exists() for p in witnesses), 10),
+            "the witnesses lack the revocation",
+        )
+        for process in cluster.info["processes"]:
+            cluster.kill_process(process)
+        if not IS_CONTROL:
+            get_config_path(node).write_text(earlier_text)
+            get_revocation_path(node).unlink(missing_ok=True)
+        # One witness has lost the revocation too, and answers first.
+        get_revocation_path(witnesses[0]).unlink()
+        for process in (witnesses[0], node):
+            cluster.restart_process(process)
+        require(wait_until(lambda: is_ready(witnesses[0]), 10), "the witness is not ready")
+        require(
+            wait_until(
+                lambda: get_error_code(cluster.send_request("GET", "/v1/ping")) != "transport", 10
+            ),
+            "the member has not started",
+        )
+        check_promise(
+            not is_answered(revoked_directory / "config.toml"),
+            "the isolated member answers the revoked key",
+        )
+        for process in witnesses[1:3]:
+            cluster.restart_process(process)
+        check_promise(
+            wait_until(lambda: is_answered(get_config_path(node)), 20),
+            "the member does not answer with a quorum of witnesses",
+        )
+        check_promise(
+            not is_answered(revoked_directory / "config.toml"), "the member answers the revoked key"
+        )
 
 
 @known_issue

@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nestsig_chain::{Advance, Closure, Heads, Phase, Position, Settings};
+use nestsig_chain::{Advance, Closure, Heads, Phase, Position, Settings, compute_quorum_size};
 use nestsig_records::records::{ReservationRecord, SessionRecord, StoredRecord};
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_store::{
@@ -90,7 +90,7 @@ struct Operation<Caller> {
     /// Whether a client may learn its result.
     is_answer: bool,
     /// The intent of each of its runs.
-    intents: Vec<Option<SentIntent>>,
+    intents: Vec<SentIntent>,
 }
 
 impl<Caller> Operation<Caller> {
@@ -283,7 +283,9 @@ impl<Caller> RollbackDetector<Caller> {
     }
 
     pub(crate) fn get_status(&self) -> StoreStatus {
+        let (answering_ids, configured_count) = self.links.list_configured_ids();
         StoreStatus {
+            has_configured_quorum: answering_ids.len() >= compute_quorum_size(configured_count),
             state: self.state.clone(),
             is_loaded: self.history.is_loaded(),
             settings: self.history.get_settings().cloned(),
@@ -304,6 +306,11 @@ impl<Caller> RollbackDetector<Caller> {
         match result {
             Ok(Response::Values(values)) => self.finish_peek(running.operation, values),
             Ok(Response::Snapshot(snapshot)) => self.record_snapshot(now, running, snapshot),
+            // The store was replaced, or has pruned those links. A check tells which.
+            Err(StoreError::MissingLinks) => {
+                self.require_check();
+                self.queue_operation(running.operation);
+            }
             Err(cause) => self.fail_operation(now, running.operation, cause),
         }
     }
@@ -529,7 +536,15 @@ impl<Caller> RollbackDetector<Caller> {
                 (open_change, closed_indexes) = omit_closed_keys(change, self.get_closure());
                 intent = self.intent_log.prepend_intent(&mut open_change);
                 let branch = self.history.get_checkpoint().branch;
-                Request::Write(Write { change: open_change, branch, since: since.clone() })
+                let is_caller = matches!(operation.purpose, Purpose::Caller(_));
+                let required =
+                    if is_caller { self.history.get_required() } else { Heads::default() };
+                Request::Write(Write {
+                    change: open_change,
+                    branch,
+                    required,
+                    since: since.clone(),
+                })
             }
         };
         // The request for a peek's calls overlaps their signing. The proposal of a running write will serve.
@@ -546,9 +561,7 @@ impl<Caller> RollbackDetector<Caller> {
         }
         let (id, first_later_reply) = (self.next_effect_id, self.links.get_next_reply_index());
         self.next_effect_id += 1;
-        if intent.is_some() || !operation.intents.is_empty() {
-            operation.intents.push(intent);
-        }
+        operation.intents.extend(intent);
         let has_intent = intent.is_some();
         self.running.insert(
             id,
@@ -601,11 +614,7 @@ impl<Caller> RollbackDetector<Caller> {
             (self.history.get_checkpoint().clone(), self.latest_id_time_ms, self.latest_answer);
         let does_fit = self.history.record_snapshot(&snapshot, settings.clone(), &since);
         if !does_fit || self.history.get_checkpoint().branch != previous.0.branch {
-            self.may_propose = false;
-            if self.state == StoreState::Trusted {
-                self.state = StoreState::Unchecked;
-            }
-            self.next_check.make_due();
+            self.require_check();
         }
         self.has_news = true;
         let result = PendingResult::new(
@@ -642,6 +651,15 @@ impl<Caller> RollbackDetector<Caller> {
         {
             self.links.require_request(self.links.get_next_request_index());
         }
+    }
+
+    /// Starts no operation of a caller until the store has passed a check.
+    fn require_check(&mut self) {
+        self.may_propose = false;
+        if self.state == StoreState::Trusted {
+            self.state = StoreState::Unchecked;
+        }
+        self.next_check.make_due();
     }
 
     fn fail_operation(&mut self, now: Instant, operation: Operation<Caller>, cause: StoreError) {
@@ -716,14 +734,8 @@ impl<Caller> RollbackDetector<Caller> {
             Step::Repeat => self.queue_operation(waiting.operation),
             Step::Release => match waiting.operation.purpose {
                 Purpose::Caller(caller) => {
-                    let values = waiting.result.into_values();
-                    let mut intents = waiting.operation.intents;
-                    // Otherwise an earlier run may have inserted its values into a fork.
-                    if !waiting.operation.operation.has_taken_effect(&values) {
-                        intents.drain(..intents.len().saturating_sub(1));
-                    }
-                    self.intent_log.confirm_insertion(intents.into_iter().flatten());
-                    self.finished.push_back((caller, Ok(values)))
+                    self.intent_log.confirm_insertion(waiting.operation.intents.into_iter());
+                    self.finished.push_back((caller, Ok(waiting.result.into_values())))
                 }
                 Purpose::Check | Purpose::Transition | Purpose::Invalidation(_) => {
                     self.next_check = Schedule::At(now + CHECK_INTERVAL)

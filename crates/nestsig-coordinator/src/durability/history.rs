@@ -60,6 +60,14 @@ impl History {
         if self.is_loaded { self.checkpoint.heads.clone() } else { Heads::default() }
     }
 
+    /// Returns the links that a caller's write requires. It may acknowledge or delete any intent that is
+    /// confirmed, and a fork can have the same intent with another effect.
+    pub(super) fn get_required(&self) -> Heads {
+        // A recovery has examined the intents of earlier branches.
+        let is_same_branch = self.confirmed.branch == self.checkpoint.branch;
+        if is_same_branch { self.confirmed.heads.clone() } else { Heads::default() }
+    }
+
     /// Returns the settings in `snapshot`.
     pub(super) fn decode_settings(
         &self,

@@ -32,12 +32,6 @@ pub enum StoreOperation {
 pub type StoreResult = Result<Values, StoreError>;
 
 impl StoreOperation {
-    /// Returns whether `values`, its result, has the value of each entry that it writes.
-    pub(super) fn has_taken_effect(&self, values: &Values) -> bool {
-        let Self::Write(Change::Insert(entries)) = self else { return false };
-        entries.iter().zip(values).all(|(entry, value)| value.as_ref() == Some(&entry.value))
-    }
-
     /// Returns the key of each value in its result.
     pub(super) fn iterate_keys(&self) -> impl Iterator<Item = &Bytes> {
         let (keys, entries): (&[Bytes], &[Entry]) = match self {

@@ -48,4 +48,6 @@ pub struct StoreStatus {
     pub horizon: Horizon,
     /// The latest reply of each connected witness.
     pub witnessed: Vec<Checkpoint>,
+    /// Whether a quorum of the configured witnesses is connected and has replied.
+    pub has_configured_quorum: bool,
 }

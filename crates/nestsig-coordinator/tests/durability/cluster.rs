@@ -14,7 +14,7 @@ use nestsig_musig::SecretKey;
 use nestsig_node::{ChildConfig, DEFAULT_HEARTBEAT_TIMEOUT};
 use nestsig_records::call::{Answer, Call, Caller, DEFAULT_TIMEOUT, ErrorCode, Request};
 use nestsig_store::testing::MemoryStore;
-use nestsig_store::{Change, Entry, Request as StoreRequest, StoreError};
+use nestsig_store::{Change, Entry, Request as StoreRequest, StoreError, Write};
 use nestsig_wire::encode_frame;
 use nestsig_wire::machine::{Action, Event, LinkId, PeerId, StateMachine};
 use nestsig_wire::report::AuditSecretKey;
@@ -27,6 +27,8 @@ pub(crate) struct Cluster {
     pub(crate) stale_store: Option<MemoryStore>,
     /// If present, it gets every request too, as from a clone of the coordinator.
     pub(crate) cloned_store: Option<MemoryStore>,
+    /// Whether `cloned_store` replaces `store` just before a deletion.
+    pub(crate) fails_over_at_deletion: bool,
     /// The witnesses whose frames are lost.
     pub(crate) silent_indexes: BTreeSet<u8>,
     pub(crate) witness_request_count: usize,
@@ -78,6 +80,7 @@ impl Cluster {
             store: MemoryStore::new(stream_count),
             stale_store: None,
             cloned_store: None,
+            fails_over_at_deletion: false,
             silent_indexes: BTreeSet::new(),
             witness_request_count: 0,
             witnesses: BTreeMap::new(),
@@ -203,6 +206,15 @@ impl Cluster {
         match action {
             Action::RunJob(job) => job(self.now)(&mut self.coordinator, self.now),
             Action::Effect(StoreEffect { id, request }) => {
+                let is_deletion = matches!(
+                    request,
+                    StoreRequest::Write(Write { change: Change::Expire { .. }, .. })
+                );
+                if let Some(store) =
+                    self.cloned_store.take_if(|_| is_deletion && self.fails_over_at_deletion)
+                {
+                    self.store = store;
+                }
                 self.cloned_store.iter_mut().for_each(|store| _ = store.run_request(&request));
                 let stale_store =
                     self.stale_store.as_mut().filter(|_| matches!(request, StoreRequest::Get(_)));

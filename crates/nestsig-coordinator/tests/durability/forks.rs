@@ -14,7 +14,7 @@ use crate::recovery::{declare_repeated_erasures, encode_signed_record, recover_s
 /// Records `values[0]` under `key`, and leaves the cluster on a fork that has `values[1]`.
 fn fork_store(cluster: &mut Cluster, key: &Bytes, values: [Bytes; 2]) {
     let ([first, second], copy) = (values, cluster.store.clone());
-    cluster.insert_value(key, first).unwrap();
+    cluster.run_peer(|peer| _ = peer.insert_value(key, first).unwrap());
     cluster.store = copy;
     cluster.insert_value(key, second.clone()).unwrap_err();
     assert_eq!(cluster.store.get_records()[key], second);
@@ -69,9 +69,11 @@ fn unconfirmed_insertion_does_not_discard_the_earlier_value_of_its_key() {
     cluster.run_for(Duration::from_secs(2));
     cluster.insert_value(&create_key(2), "acknowledges the first").unwrap();
     let copy = cluster.store.clone();
-    cluster.insert_value(&create_key(3), "lost").unwrap();
+    cluster.run_peer(|peer| _ = peer.insert_value(&create_key(3), "lost").unwrap());
     cluster.store = copy;
+    let intent_count = count_intents(cluster);
     cluster.insert_value(&key, "second").unwrap_err();
+    assert!(count_intents(cluster) > intent_count, "the insertion has not reached the copy");
     recover_store(cluster, RecoveryOptions::default());
     assert_eq!(cluster.read_value(&key), Ok(Some("first".into())));
 }
@@ -103,9 +105,7 @@ fn intents_are_deleted_across_restarts_but_not_by_an_idle_coordinator() {
     assert_eq!(*cluster.store.get_records(), records);
 }
 
-/// See `journal/store-write-intents.md`.
 #[test]
-#[should_panic(expected = "a second value")]
 fn intent_that_a_clone_has_repeated_is_not_acknowledged_on_its_store() {
     let (cluster, key) = (&mut Cluster::start(1), create_key(1));
     let copy = cluster.store.clone();
@@ -116,4 +116,29 @@ fn intent_that_a_clone_has_repeated_is_not_acknowledged_on_its_store() {
     cluster.insert_value(&create_key(2), "acknowledges the second").unwrap_err();
     recover_store(cluster, RecoveryOptions::default());
     assert_ne!(cluster.read_value(&key), Ok(Some("second".into())), "a second value");
+}
+
+#[test]
+fn intent_that_a_clone_has_repeated_is_not_deleted_on_its_store() {
+    let (cluster, key) = (&mut Cluster::start(1), create_key(1));
+    (2..1024).for_each(|time_ms| _ = cluster.insert_value(&create_key(time_ms), "value").unwrap());
+    let copy = cluster.store.clone();
+    cluster.insert_value(&key, "first").unwrap();
+    cluster.cloned_store = Some(copy);
+    cluster.fails_over_at_deletion = true;
+    assert_eq!(cluster.insert_value(&key, "second"), Ok("first".into()));
+    cluster.run_for(Duration::from_millis(100));
+    assert!(cluster.cloned_store.is_none() && cluster.is_refused());
+    recover_store(cluster, RecoveryOptions::default());
+    assert_ne!(cluster.read_value(&key), Ok(Some("second".into())), "a second value");
+}
+
+#[test]
+fn write_is_repeated_after_a_peer_has_pruned_its_required_links() {
+    let cluster = &mut Cluster::start(1);
+    cluster.run_peer(|peer| {
+        // The base advances twice.
+        (0..8300).for_each(|time_ms| _ = peer.insert_value(&create_key(time_ms), "value").unwrap());
+    });
+    assert_eq!(cluster.insert_value(&create_key(9000), "value"), Ok("value".into()));
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::{BoxFuture, Shared};
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use nestsig_proto::v1::ReplicationFrame;
 use nestsig_proto::v1::replication_client::ReplicationClient;
 use nestsig_proto::v1::replication_server::{Replication, ReplicationServer};
@@ -35,12 +36,20 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct GrpcTransport {
     credentials: Credentials,
+    /// No connection is opened before it has completed.
+    current_revocations: Shared<BoxFuture<'static, ()>>,
     channels: Mutex<HashMap<String, Channel>>,
 }
 
 impl GrpcTransport {
     pub(crate) fn new(credentials: &Credentials) -> Self {
-        Self { credentials: credentials.clone(), channels: Mutex::default() }
+        let current_revocations = std::future::ready(()).boxed().shared();
+        Self { credentials: credentials.clone(), current_revocations, channels: Mutex::default() }
+    }
+
+    /// Makes every call wait for `current_revocations`.
+    pub(crate) fn delay_calls(self, current_revocations: Shared<BoxFuture<'static, ()>>) -> Self {
+        Self { current_revocations, ..self }
     }
 
     fn get_channel(&self, address: &str) -> Channel {
@@ -67,10 +76,11 @@ impl Transport for GrpcTransport {
         address: &str,
         requests: Frames,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        self.current_revocations.clone().await;
         let mut client =
             ReplicationClient::new(nestsig_tls::remove_status_details(self.get_channel(address)))
                 .max_decoding_message_size(MAX_RESPONSE_BYTES);
-        let call: futures::future::BoxFuture<_> =
+        let call: BoxFuture<_> =
             Box::pin(client.exchange(requests.map(|payload| ReplicationFrame { payload })));
         let responses = call.await.map_err(convert_status)?.into_inner();
         Ok(responses.map_ok(|frame| frame.payload).map_err(convert_status).boxed())

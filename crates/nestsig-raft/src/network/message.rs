@@ -126,10 +126,12 @@ pub(crate) struct ReadOperation {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Read(ReadOperation),
-    /// On another branch than `branch`, the leader proposes nothing, and returns no log ID.
+    /// On another branch than `branch`, or without the links `required`, the leader proposes nothing, and returns no log ID.
     Write {
         command: Command,
         branch: u64,
+        #[serde(with = "record")]
+        required: Heads,
         #[serde(with = "record")]
         since: Heads,
     },

@@ -190,7 +190,7 @@ impl Workload {
     ) -> Result<Values, StoreError> {
         let (keys, since) = (vec![entry.key.clone()], self.checker.lock().witnessed.clone());
         let write_change =
-            |change| store.write_change(Write { change, branch: 0, since: since.clone() });
+            |change| store.write_change(Write { since: since.clone(), ..Write::new(change) });
         let snapshot = match call {
             Call::Insert => write_change(Change::Insert(vec![entry])).await?,
             Call::Erase => {

@@ -19,6 +19,7 @@ use crate::config::TombstonePredicate;
 use crate::error::{ReplicationError, Result};
 use crate::history::History;
 use crate::network::message::{SnapshotPage, SnapshotStart};
+use crate::retention::may_delete_key;
 use crate::types::{LogId, Snapshot};
 
 /// Returns the first key after the last one of `page`.
@@ -153,7 +154,7 @@ impl SnapshotMerge {
         let horizon = Horizon::decode(self.horizon.as_ref().map(|entry| &entry.value[..]));
         // An earlier snapshot may have been more recent, so this member can be ahead.
         match received {
-            None => Ok(horizon.covers_key(key).then_some(Change::Delete(key))),
+            None => Ok(may_delete_key(horizon, key).then_some(Change::Delete(key))),
             Some(entry) if entry.value == value => Ok(None),
             Some(entry) if is_tombstone_of(key, &entry.value, value) => {
                 Ok(Some(Change::Overwrite(entry)))
@@ -175,7 +176,7 @@ impl SnapshotMerge {
     pub(super) fn install_position(self) -> Result<()> {
         let generation = self.state_machine.acquire_write_lock();
         // An entry that was applied after the last page may have restored an expired key.
-        if self.horizon.is_some() && *generation != self.generation + 1 {
+        if *generation != self.generation + 1 {
             return Err(build_superseded_error());
         }
         let SnapshotStart { applied, settings, chain } = self.start;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use nestsig_backup::create_backup;
 use nestsig_store::testing::{RecordWrites, check_expiry, is_on_disk, wait_for_value, wait_until};
-use nestsig_store::{Entry, HORIZON_KEY, Horizon};
+use nestsig_store::{Entry, HORIZON_KEY, Horizon, INTENT_KEY_PREFIX};
 use openraft::EntryPayload;
 
 use super::cluster::Cluster;
@@ -67,6 +67,31 @@ async fn snapshot_carries_the_horizon_and_deletes_only_expired_records() {
     cluster.start_member(2).await;
     wait_for_values(vec![None, Some(kept.value), Some(HORIZON.encode())]).await;
     wait_until("the value leaves the disk", async || !is_on_disk(&directory, &expired.value)).await;
+    cluster.crash_all().await;
+}
+
+#[tokio::test]
+async fn snapshot_conveys_the_deletion_of_a_write_intent() {
+    let cluster = Cluster::create_with_short_log().await;
+    let keys =
+        ["deleted", "kept"].map(|id| Bytes::from([INTENT_KEY_PREFIX, id.as_bytes()].concat()));
+    let entries = Vec::from_iter(keys.iter().map(|key| Entry::new(key.clone(), "value")));
+    let insert = async || cluster.get_store(2).insert_if_absent(entries.clone()).await.ok();
+    wait_for_value("an insert", insert).await;
+    let wait_for_values = async |expected: [Option<&'static str>; 2]| {
+        wait_until("member 2 holds the expected values", async || {
+            let Some(replica) = cluster.get_replica(2) else { return false };
+            let values = replica.state_machine.read_records(keys.to_vec()).await;
+            values.is_ok_and(|values| values == expected.map(|value| value.map(Bytes::from)))
+        })
+        .await;
+    };
+    wait_for_values([Some("value"); 2]).await;
+    cluster.crash_members(&[2]).await;
+    expire_keys(&cluster, Horizon::default(), &keys[..1]).await;
+    cluster.wait_until_purged().await;
+    cluster.start_member(2).await;
+    wait_for_values([None, Some("value")]).await;
     cluster.crash_all().await;
 }
 

@@ -222,7 +222,8 @@ async fn write_batch(
     let keys = entries.iter().map(|entry| entry.key.clone()).collect();
     assert_eq!(store.get(keys, Consistency::Local).await?, vec![None; entries.len()]);
     let expected_values: Vec<_> = entries.iter().map(|entry| Some(entry.value.clone())).collect();
-    let write = Write { change: Change::Insert(entries), branch: 0, since: heads.lock().clone() };
+    let since = heads.lock().clone();
+    let write = Write { required: since.clone(), since, ..Write::new(Change::Insert(entries)) };
     let snapshot = store.write_change(write).await?;
     assert_eq!(snapshot.values, expected_values);
     *heads.lock() = snapshot.chain.get_heads();

@@ -28,7 +28,7 @@ pub async fn configure_store(
     let configuration = Configuration { first_kept, ..build_configuration(&current, branch, salt) };
     let settings = configuration.settings.clone();
     let change = Change::Configure(configuration.into());
-    let write = Write { change, branch: current.get_checkpoint().branch, since: Heads::default() };
+    let write = Write { branch: current.get_checkpoint().branch, ..Write::new(change) };
     let snapshot = store.write_change(write).await.unwrap();
     assert_eq!(snapshot.settings, Some(settings));
     snapshot
@@ -44,7 +44,7 @@ fn build_configuration(current: &Snapshot, branch: u64, salt: u8) -> Configurati
 }
 
 async fn write_change(store: &dyn RecordStore, change: Change, since: Heads) -> Snapshot {
-    store.write_change(Write { change, branch: 0, since }).await.unwrap()
+    store.write_change(Write { since, ..Write::new(change) }).await.unwrap()
 }
 
 fn build_insertion(key: impl Into<Bytes>) -> Change {
@@ -163,12 +163,55 @@ pub(super) async fn check_snapshots_are_atomic(store: &Arc<dyn RecordStore>) {
     }
 }
 
+/// A write changes nothing without its required links, even if it is merged with one that requires none.
+pub(super) async fn check_required_links(store: &dyn RecordStore) {
+    let (stored_key, new_key) =
+        (Bytes::from([crate::INTENT_KEY_PREFIX, b"required"].concat()), Bytes::from("required"));
+    let heads = write_change(store, build_insertion(stored_key.clone()), Heads::default())
+        .await
+        .chain
+        .get_heads();
+    let write_with = |change, required: &Heads| {
+        store.write_change(Write { required: required.clone(), ..Write::new(change) })
+    };
+    let last_index = heads.iterate_links().count() - 1;
+    let replace_last = |link: Link| {
+        Heads::from_iter(
+            heads.iterate_links().map(|(index, own)| if index == last_index { link } else { own }),
+        )
+    };
+    let last = heads.get_link(last_index);
+    let keys = vec![stored_key.clone(), new_key.clone()];
+    for required in [Link { hash: [7; _], ..last }, Link { sequence: last.sequence + 1000, ..last }]
+        .map(replace_last)
+    {
+        for change in [
+            build_insertion(new_key.clone()),
+            Change::Erase(vec![Entry::new(stored_key.clone(), "tombstone")]),
+            Change::Expire { horizon: Horizon::default(), keys: vec![stored_key.clone()] },
+        ] {
+            let unconditional = write_with(build_insertion(stored_key.clone()), &Heads::default());
+            let (_, result) = futures::join!(unconditional, write_with(change, &required));
+            assert_eq!(result, Err(crate::StoreError::MissingLinks));
+            assert_eq!(
+                read_full_snapshot(store, keys.clone()).await.values,
+                [Some("value".into()), None]
+            );
+        }
+    }
+    write_with(build_insertion(new_key), &heads).await.unwrap();
+    write_with(Change::Expire { horizon: Horizon::default(), keys: vec![stored_key] }, &heads)
+        .await
+        .unwrap();
+    assert_eq!(read_full_snapshot(store, keys).await.values, [None, Some("value".into())]);
+}
+
 /// Leaves `store` on branch 1.
 pub(super) async fn check_branch(store: &dyn RecordStore) {
     let key = Bytes::from("branch");
     let insert_key = |branch| {
         let change = build_insertion(key.clone());
-        store.write_change(Write { change, branch, since: Heads::default() })
+        store.write_change(Write { branch, ..Write::new(change) })
     };
     insert_key(1).await.unwrap_err();
     let checkpoint = configure_store(store, 1, 4, Heads::default()).await.get_checkpoint();

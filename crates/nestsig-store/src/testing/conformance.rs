@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 
 use super::chain_conformance::{
     check_branch, check_configuration_is_conditional, check_every_change_appends_a_link,
-    check_first_link, check_pruning, check_snapshots_are_atomic,
+    check_first_link, check_pruning, check_required_links, check_snapshots_are_atomic,
 };
 use super::{RecordWrites, generate_entry, wait_until};
 use crate::{
@@ -36,6 +36,7 @@ pub async fn run_conformance_suite(store: Arc<dyn RecordStore>) {
     check_configuration_is_conditional(&*store).await;
     check_snapshots_are_atomic(&store).await;
     check_pruning(&*store).await;
+    check_required_links(&*store).await;
     check_branch(&*store).await;
     check_metrics(&*store);
     check_shutdown(&*store).await;

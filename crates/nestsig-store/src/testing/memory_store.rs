@@ -52,14 +52,8 @@ impl MemoryStore {
                 Response::Values(records.map(|(key, _)| Some(key.clone())).collect())
             }
             Request::Read(read) => Response::Snapshot(self.read_snapshot(&read.keys, &read.since)),
-            Request::Write(Write { change, branch, since }) => {
-                let actual =
-                    Settings::read_branch(self.records.get(SETTINGS_KEY).map(|value| &value[..]));
-                if actual != *branch {
-                    return Err(StoreError::Unavailable(format!(
-                        "it is on branch {actual}, expected {branch}"
-                    )));
-                }
+            Request::Write(Write { change, branch, required, since }) => {
+                self.read_snapshot(&[], required).check_preconditions(*branch, required)?;
                 self.apply_change(change);
                 let keys = match change {
                     Change::Insert(entries) | Change::Erase(entries) => {

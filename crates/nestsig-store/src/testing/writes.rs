@@ -15,7 +15,7 @@ pub trait RecordWrites: RecordStore {
         // The snapshot then has only the last link of each stream.
         let since = [Link { sequence: u64::MAX / 2, ..Link::default() }; MAX_STREAM_COUNT];
         Ok(self
-            .write_change(Write { change, branch: 0, since: since.into_iter().collect() })
+            .write_change(Write { since: since.into_iter().collect(), ..Write::new(change) })
             .await?
             .values)
     }

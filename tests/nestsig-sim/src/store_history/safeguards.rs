@@ -161,7 +161,11 @@ impl Run {
             return self.stores[store_index].run_request(&request);
         };
         let previous_chain = self.stores[store_index].read_snapshot(&[], since).chain;
-        if let Request::Write(Write { change, .. }) = &mut request {
+        if let Request::Write(Write { change, required, .. }) = &mut request {
+            // The coordinator has only the altered hashes.
+            if safeguard == RemovedSafeguard::ContentInHash {
+                *required = Heads::default();
+            }
             alter_change(safeguard, change, previous_chain.get_heads());
         }
         let mut response = self.stores[store_index].run_request(&request)?;

@@ -53,7 +53,7 @@ async fn checkpoints_of_more_writers_than_streams_are_totally_ordered() {
         for index in 0..20 {
             let change = Change::Insert(vec![generate_entry(store_index * 20 + index)]);
             let since = checkpoints[index as usize].clone();
-            let snapshot = store.write_change(Write { change, branch: 0, since }).await;
+            let snapshot = store.write_change(Write { since, ..Write::new(change) }).await;
             checkpoints.push(snapshot.unwrap().chain.get_heads());
         }
         checkpoints
