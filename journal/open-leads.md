@@ -26,3 +26,5 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. |
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
 | Stores | A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |
+| Stores | `store recover` may keep a fork's unconfirmed record whose write intent is missing: if that is in a damaged block, or if the recovered Raft member holds part of a snapshot. |
+| Stores | Without the right `record.keys`, a lossy `store recover` discards every unreadable record that an unacknowledged intent lists, also one that an earlier insertion had confirmed. |
