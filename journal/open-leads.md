@@ -28,3 +28,5 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Stores | A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |
 | Stores | `store recover` may keep a fork's unconfirmed record whose write intent is missing: if that is in a damaged block, or if the recovered Raft member holds part of a snapshot. |
 | Stores | Without the right `record.keys`, a lossy `store recover` discards every unreadable record that an unacknowledged intent lists, also one that an earlier insertion had confirmed. |
+| Stores | By reading, a member with too little space to convert its Raft log, but enough not to count as full, fails to open instead of serving reads. A conversion never resumes, and that of a large log was not timed. |
+| Stores | By reading, the conversion refuses a Raft log with the gap that `21bc6881` can leave behind [a tail of a higher term](raft-higher-term-tail.md). That member must be emptied. |

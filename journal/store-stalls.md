@@ -48,7 +48,7 @@ A sync therefore waits for the largest single write or deletion on the disk, and
   a read needs no index. A purge deletes files, with pauses.
 - It keeps what the database gave: a watermark tells a torn write from a lost one, a deleted or replaced file stops writes, and a full disk opens read-only.
   No file spans more than `erasure_purge_delay_s`, so an erased value leaves the log no later than before.
-- The first start copies the log of an earlier release, and needs that much free space. The old watermark file stays, so that the earlier
+- The first start copies the log of an earlier release, and needs free space for it uncompressed: 1.6 times the compacted table for the 66 entries of the test fixture. The old watermark file stays, so that the earlier
   release refuses the directory instead of creating an empty log.
 
 ## Each change's gain

@@ -36,6 +36,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A full PostgreSQL disk rejected lookups](full-postgres-disk-rejects-lookups.md)
 - [An idle member misses a failed compaction](idle-member-misses-failed-compaction.md)
 - [A failing incremental backup created a new key](incremental-backup-creates-key.md)
+- [An interrupted conversion of the Raft log lost later writes or kept the disk full](interrupted-log-conversion.md)
 - [One failed sync stopped a store with a member down](known-26-restart-with-one-member-down.md)
 - [Leadership went to a member with an apply backlog](known-28-successor-with-apply-backlog.md)
 - [A coordinator aborted near the thread limit](known-29-store-open-aborts-at-thread-limit.md)

@@ -1,13 +1,14 @@
 //! Creates the segment files, from the RocksDB database of an earlier release if there is one.
 //!
-//! The creation of the watermark file commits a conversion. An interrupted one starts again.
+//! The deletion of RocksDB's file `CURRENT` commits a conversion. An interrupted one starts again,
+//! since the earlier release can write to its database until then.
 
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use nestsig_store_rocksdb::directory::{DirectoryLock, sync_path};
+use nestsig_store_rocksdb::directory::{DirectoryLock, remove_leftovers, sync_path};
 use nestsig_store_rocksdb::rocksdb::{Direction, IteratorMode};
 use nestsig_store_rocksdb::{Database, OpenError, RocksConfig};
 use openraft::LogIdOptionExt;
@@ -32,8 +33,15 @@ const COMMITTED_KEY: &str = "committed";
 const CACHE_BYTES: usize = 8 << 20;
 /// Stays after a conversion, so that an earlier release fails instead of creating an empty log.
 const ROCKSDB_WATERMARK_FILE_NAME: &str = nestsig_store_rocksdb::watermark::WATERMARK_FILE_NAME;
+const ROCKSDB_CURRENT_FILE_NAME: &str = "CURRENT";
 
-/// Creates a log with the content of `earlier_log` in `directory`, which has no watermark file.
+/// Returns whether the segment files in `directory` are the log.
+pub(super) fn has_segment_log(directory: &Path) -> io::Result<bool> {
+    Ok(directory.join(WATERMARK_FILE_NAME).try_exists()?
+        && !directory.join(ROCKSDB_CURRENT_FILE_NAME).try_exists()?)
+}
+
+/// Creates a log with the content of `earlier_log` in `directory`, where [`has_segment_log`] is false.
 pub(super) fn create_segments(
     directory: &Path,
     earlier_log: Option<RocksLog>,
@@ -55,7 +63,7 @@ pub(super) fn create_segments(
     Watermark::create_file(directory, position).map_err(convert_error)
 }
 
-fn remove_segments(directory: &Path) -> io::Result<()> {
+pub(super) fn remove_segments(directory: &Path) -> io::Result<()> {
     (list_segments(directory)?.iter())
         .try_for_each(|segment| fs::remove_file(segment.build_path(directory)))
 }
@@ -88,17 +96,31 @@ pub(super) fn remove_rocksdb_files(directory: &Path) -> io::Result<()> {
     if !directory.join(ROCKSDB_WATERMARK_FILE_NAME).try_exists()? {
         return Ok(());
     }
+    if let Err(error) = fs::remove_file(directory.join(ROCKSDB_CURRENT_FILE_NAME))
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        return Err(error);
+    }
+    // The commit must be durable before the database loses another file.
+    sync_path(directory)?;
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        let is_kept = [WATERMARK_FILE_NAME, ROCKSDB_WATERMARK_FILE_NAME].contains(&name.as_str())
-            || Segment::parse_name(&name).is_some();
-        // `raft-log` may be a mount point with a directory `lost+found`.
-        if !is_kept && !entry.file_type()?.is_dir() {
+        if is_database_file(&entry.file_name().to_string_lossy()) && !entry.file_type()?.is_dir() {
             fs::remove_file(entry.path())?;
         }
     }
+    remove_leftovers(directory)?;
     sync_path(directory)
+}
+
+/// Matches RocksDB's files, and the markers, saved blocks and temporary files that accompany them.
+fn is_database_file(name: &str) -> bool {
+    let is_numbered = name.rsplit_once('.').is_some_and(|(stem, _)| {
+        !stem.is_empty() && stem.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-')
+    });
+    let prefixes = ["IDENTITY", "LOCK", "LOG", "MANIFEST-", "OPTIONS-", ".tmp"];
+    (is_numbered && Segment::parse_name(name).is_none())
+        || prefixes.iter().any(|prefix| name.starts_with(prefix))
 }
 
 /// The log as 21bc6881 stored it, open for reading.

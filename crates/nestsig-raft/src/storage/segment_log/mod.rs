@@ -25,7 +25,9 @@ use nestsig_store_rocksdb::{OpenError, PeriodicTask, RocksConfig};
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
-use self::conversion::{RocksLog, create_segments, remove_rocksdb_files};
+use self::conversion::{
+    RocksLog, create_segments, has_segment_log, remove_rocksdb_files, remove_segments,
+};
 use self::recovery::RecoveredLog;
 use self::segment::{Segment, find_segment, list_segments};
 use self::watermark::{WATERMARK_FILE_NAME, Watermark};
@@ -42,16 +44,20 @@ const MAX_DELETION_PAUSE: Duration = Duration::from_millis(100);
 /// Bounds the number of files if `erasure_purge_delay` is shorter.
 const MIN_SEGMENT_AGE: Duration = Duration::from_millis(500);
 
-/// Opens or creates the log in `config.directory`. With `is_read_only`, it modifies no file.
+/// Opens or creates the log in `config.directory`. With `is_read_only`, it only tries to delete
+/// the second copy that an interrupted conversion has left, which may be what fills the disk.
 pub(super) fn open_log(
     config: &RocksConfig,
     is_read_only: bool,
 ) -> Result<Arc<dyn LogDatabase>, OpenError> {
     let directory = &config.directory;
     let convert_error = |error| OpenError::from_io(directory, error);
-    if !directory.join(WATERMARK_FILE_NAME).try_exists().map_err(convert_error)? {
+    if !has_segment_log(directory).map_err(convert_error)? {
         let earlier_log = match RocksLog::open(config) {
-            Ok(log) if is_read_only => return Ok(Arc::new(log)),
+            Ok(log) if is_read_only => {
+                let _ = remove_segments(directory);
+                return Ok(Arc::new(log));
+            }
             Ok(log) => Some(log),
             Err(OpenError::Missing { .. }) if !is_read_only => None,
             Err(error) => return Err(error),
@@ -93,6 +99,9 @@ impl SegmentLog {
         let directory_lock = DirectoryLock::acquire(directory)?;
         let log = RecoveredLog::read_directory(directory)?;
         let convert_error = |error| OpenError::from_io(directory, error);
+        if is_read_only {
+            let _ = remove_rocksdb_files(directory);
+        }
         let open_writer = || {
             log.repair_files(directory)?;
             remove_rocksdb_files(directory)?;

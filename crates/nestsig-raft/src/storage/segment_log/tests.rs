@@ -1,6 +1,7 @@
 use std::path::Path;
 
 use nestsig_store::testing::{copy_directory, generate_entry, is_on_disk, read_files, wait_until};
+use nestsig_store_rocksdb::{Database, Durability};
 use openraft::EntryPayload;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -283,7 +284,67 @@ fn released_log_is_converted_whole_also_after_an_interruption() {
         assert_eq!(read_files(directory).len(), list_paths(directory).len() + 2);
     }
     // An earlier release opens the directory in this way.
-    assert!(
-        nestsig_store_rocksdb::Database::open_or_create(&RocksConfig::new(directory), &[]).is_err()
-    );
+    assert!(Database::open_or_create(&RocksConfig::new(directory), &[]).is_err());
+    assert_eq!(read_content(&*open_writable(directory)).unwrap(), expected);
+}
+
+/// Returns a copy of the released log whose conversion stopped before it deleted any file.
+fn create_interrupted_conversion() -> (TempDir, RocksConfig) {
+    let parent = tempdir().unwrap();
+    let config = RocksConfig::new(parent.path().join("raft-log"));
+    copy_directory(Path::new(RELEASED_LOG), &config.directory);
+    create_segments(&config.directory, Some(RocksLog::open(&config).unwrap())).unwrap();
+    (parent, config)
+}
+
+#[test]
+fn vote_that_the_earlier_release_saves_after_an_interrupted_conversion_is_kept() {
+    let (_parent, config) = create_interrupted_conversion();
+    let vote = Vote::new(1000, 2);
+    {
+        let database = Database::open_or_create(&config, &["raft", "log"]).unwrap();
+        let (metadata, mut batch) =
+            (database.get_column_family("raft").unwrap(), database.create_batch());
+        batch.as_raw_mut().put_cf(metadata, "vote", encode(&vote).unwrap());
+        batch.commit(Durability::Synced).unwrap();
+    }
+    assert_eq!(open_writable(&config.directory).read_summary().unwrap().vote, Some(vote));
+}
+
+#[test]
+fn open_on_a_full_disk_frees_the_second_copy_of_an_interrupted_conversion() {
+    for is_committed in [false, true] {
+        let (_parent, RocksConfig { directory, .. }) = create_interrupted_conversion();
+        let expected = read_content(&RocksLog::open(&RocksConfig::new(&directory)).unwrap());
+        if is_committed {
+            fs::remove_file(directory.join("CURRENT")).unwrap();
+        }
+        assert_eq!(read_directory(&directory), expected);
+        assert_eq!(list_paths(&directory).is_empty(), !is_committed);
+        assert_eq!(directory.join("000030.log").exists(), !is_committed);
+        assert_eq!(read_content(&*open_writable(&directory)), expected);
+    }
+}
+
+#[test]
+fn conversion_deletes_leftover_log_copies() {
+    let (_parent, RocksConfig { directory, .. }) = create_interrupted_conversion();
+    let copy_path = directory.join("log-copy-a1b2c3");
+    fs::create_dir(&copy_path).unwrap();
+    fs::copy(directory.join("000030.log"), copy_path.join("000030.log")).unwrap();
+    open_writable(&directory);
+    assert!(!copy_path.exists());
+}
+
+#[test]
+fn conversion_deletes_only_files_of_the_database() {
+    let (_parent, RocksConfig { directory, .. }) = create_interrupted_conversion();
+    let foreign_names = ["aquota.user", "000000000001-0.log.bak"];
+    let database_names = ["9-0.block", "LOCK", "LOG.old.1", "OPTIONS-000007", ".tmpa1b2c3"];
+    for name in foreign_names.iter().chain(&database_names) {
+        fs::write(directory.join(name), "content").unwrap();
+    }
+    open_writable(&directory);
+    assert_eq!(foreign_names.map(|name| directory.join(name).exists()), [true; 2]);
+    assert_eq!(database_names.map(|name| directory.join(name).exists()), [false; 5]);
 }
