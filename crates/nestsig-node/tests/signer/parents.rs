@@ -8,7 +8,7 @@ use nestsig_wire::outbox::MAX_DEFERRAL;
 use nestsig_wire::report::{Reason, is_blank_report};
 use nestsig_wire::reservation_id::{ClientTag, create_reservation_attempt};
 use nestsig_wire::{
-    ChildRecord, NonceState, NoticeKind, ParentRecord, RequestHeader, encode_frame,
+    ChildRecord, FetchRequest, NonceState, NoticeKind, ParentRecord, RequestHeader, encode_frame,
 };
 
 use crate::network::*;
@@ -303,11 +303,19 @@ fn signer_can_fail_commits_in_every_way_that_a_group_does() {
 }
 
 #[test]
+fn signer_can_fail_a_fetch_for_good_as_a_group_does() {
+    let mut network = Network::start();
+    let header = RequestHeader { tree_key: [2; 33], ..network.create_header() };
+    let fetch = FetchRequest { header, reservation_id: [1; 16], awaits_holders: true, label: None };
+    assert_eq!(get_failure_flags(&mut network, ParentRecord::Fetch(fetch)), Some((false, false)));
+}
+
+#[test]
 fn losses_under_one_attempt_id_get_several_reports_as_at_a_group() {
     let mut network = Network::start();
     for byte in 1..=200 {
         let header = RequestHeader { attempt_id: [1; 16], ..network.create_header() };
-        network.send_records(&[ParentRecord::Fetch(nestsig_wire::FetchRequest {
+        network.send_records(&[ParentRecord::Fetch(FetchRequest {
             header,
             reservation_id: [byte; 16],
             awaits_holders: true,
