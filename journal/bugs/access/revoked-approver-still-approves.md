@@ -12,4 +12,7 @@
 
 **Cost** Any revocation makes the signer ask its approver again about the waiting requests.
 
-**Tests** The scenario.
+**Regression** Once the signing request bound its nonce, a signer sent its kept reply whichever approver had allowed it. A reply now records that approver, and a later one
+decides the next request for it. If the nonce's incarnation has ended by then, the reservation is lost.
+
+**Tests** The scenario, and `kept_reply_needs_the_approval_of_a_new_approver`.

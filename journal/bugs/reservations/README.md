@@ -53,6 +53,7 @@ Reserved nonces, their quotas and their release.
 - [A burst of queries destroyed other reservations](query-burst-consumes-other-reservations.md)
 - [A query waits for a paused replica of a group](query-waits-for-paused-group.md)
 - [Reservations failed before the quota alert fired](quota-alert-misses-refusals.md)
+- [A new nonce with a released nonce's ID got that nonce's withheld signature](recurring-id-gets-withheld-signature.md)
 - [One refusal sent reservations to a cordoned replica](refusal-sends-reservations-to-cordoned-replica.md)
 - [Refused reservations answered `outcome_unknown`](refused-reservations-are-late.md)
 - [A takeover that a holder refused for good had no outcome](refused-takeover-has-no-outcome.md)

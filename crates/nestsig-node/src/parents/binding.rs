@@ -8,6 +8,7 @@
 use std::time::Instant;
 
 use nestsig_musig::Contribution;
+use nestsig_signer_core::{IncarnationId, ReleasedSignature};
 use nestsig_wire::ChildRecord;
 use nestsig_wire::report::Reason;
 
@@ -20,7 +21,16 @@ pub(super) struct Binding {
     bound_at: Instant,
     /// It outlasts the secret nonce that it belongs to.
     pub(super) contribution: Option<Contribution>,
-    pub(super) signature: Option<[u8; 32]>,
+    pub(super) reply: Option<KeptReply>,
+}
+
+/// A partial signature that a signer has allowed to be sent.
+pub(crate) struct KeptReply {
+    pub(crate) signature: ReleasedSignature,
+    /// The incarnation of its nonce.
+    pub(crate) incarnation_id: IncarnationId,
+    /// Identifies the approver that allowed it, if any.
+    pub(crate) approver_generation: Option<u64>,
 }
 
 impl<T> Parents<T> {
@@ -33,19 +43,14 @@ impl<T> Parents<T> {
     ) -> Result<(), Reason> {
         let binding = (self.reserved.get_mut(key).ok_or(Reason::NonceLost)?.binding)
             .get_or_insert_with(|| {
-                Box::new(Binding {
-                    request_digest,
-                    bound_at: now,
-                    contribution: None,
-                    signature: None,
-                })
+                Box::new(Binding { request_digest, bound_at: now, contribution: None, reply: None })
             });
         (binding.request_digest == request_digest).then_some(()).ok_or(Reason::Conflict)
     }
 
-    /// Returns the partial signature that the reserved nonce of `request` has already given.
-    pub(crate) fn get_kept_reply(&self, request: &Request) -> Option<[u8; 32]> {
-        self.reserved.get(&request.reservation?)?.binding.as_ref()?.signature
+    /// Removes the partial signature that the reserved nonce of `request` has already given.
+    pub(crate) fn take_kept_reply(&mut self, request: &Request) -> Option<KeptReply> {
+        self.get_binding_mut(request)?.reply.take()
     }
 
     /// Returns when the first request with the reserved nonce of `request` arrived.
@@ -60,15 +65,17 @@ impl<T> Parents<T> {
             .for_each(|binding| binding.contribution = Some(contribution));
     }
 
-    /// Keeps `signature` for the later requests with the reserved nonce of `request`, if it has one.
-    pub(crate) fn keep_reply(&mut self, request: &Request, signature: [u8; 32]) {
-        self.get_binding_mut(request)
-            .into_iter()
-            .for_each(|binding| binding.signature = Some(signature));
+    /// Keeps `reply` for the later requests with the reserved nonce of `request`, if it has one.
+    pub(crate) fn keep_reply(&mut self, request: &Request, reply: KeptReply) {
+        if let Some(binding) = self.get_binding_mut(request) {
+            binding.reply = Some(reply);
+        }
     }
 
+    /// Returns the binding of the reserved nonce of `request`, once a task has taken that nonce.
     fn get_binding_mut(&mut self, request: &Request) -> Option<&mut Binding> {
-        self.reserved.get_mut(&request.reservation?)?.binding.as_deref_mut()
+        let entry = self.reserved.get_mut(&request.reservation?)?;
+        entry.binding.as_deref_mut().filter(|_| entry.value.is_none())
     }
 
     /// Returns what the node keeps for the reserved nonce of `request`, unless it has been released.

@@ -182,9 +182,9 @@ impl PolicyEngine {
         (!is_allowed).then_some(Rule::Channels)
     }
 
-    /// Returns whether there is an approver that has not been asked about `task`.
-    pub(super) fn needs_approval(&self, task: &SigningTask) -> bool {
+    /// Returns whether there is an approver, other than the one that `asked_generation` identifies.
+    pub(super) fn needs_approval(&self, asked_generation: Option<u64>) -> bool {
         let generation = self.get_approver_generation();
-        generation.is_some() && generation != task.approver_generation
+        generation.is_some() && generation != asked_generation
     }
 }

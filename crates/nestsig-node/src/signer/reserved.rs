@@ -28,8 +28,16 @@ impl Signer {
         if let Some(rule) = violated_rule {
             return self.replies.refuse_request(&mut self.parents, request, context, rule);
         }
-        if let Some(signature) = self.parents.get_kept_reply(&request) {
-            return self.parents.send_partial_signature(now, request, signature);
+        if let Some(reply) = self.parents.take_kept_reply(&request) {
+            if !self.policy.needs_approval(reply.approver_generation) {
+                let signature = reply.signature.to_bytes();
+                self.parents.keep_reply(&request, reply);
+                return self.parents.send_partial_signature(now, request, signature);
+            }
+            // The approver's key may have been revoked, so a new task asks the current one.
+            if let Some(value) = self.parents.get_reserved_value(&request) {
+                *value = Some(Payload::Signature(reply.signature, reply.incarnation_id));
+            }
         }
         let joined = &mut self.replies.joined_requests;
         if let Some(incarnation_id) = joined.get_incarnation(&key) {

@@ -1,5 +1,6 @@
 //! A signing request binds its reserved nonce, and no refusal or timeout loses it.
 
+use std::collections::HashSet;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
@@ -286,4 +287,56 @@ fn kept_reply_is_withheld_while_a_rule_forbids_its_request() {
         assert_eq!(count_signatures(&network), 1.0);
         assert_eq!(read_metric(&network.signer, "parent_requests", ""), 0.0);
     }
+}
+
+#[test]
+fn kept_reply_needs_the_approval_of_a_new_approver() {
+    let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+    let request = create_reserved_request(&mut network);
+    network.send_repeat(&request);
+    answer_latest_call(&mut network, Approval::Approved);
+    network.signer.invalidate_approvals();
+    for (approval, expected) in [(Approval::Denied, REFUSED), (Approval::Approved, Reply::Signed)] {
+        let request_id = network.send_repeat(&request);
+        assert_eq!(network.get_reply(request_id), None);
+        answer_latest_call(&mut network, approval);
+        assert_eq!(network.get_reply(request_id), Some(expected));
+        assert_eq!(network.send_query(request.nonce_id), LIVE);
+    }
+    assert_eq!(run_repeat(&mut network, &request), Some(Reply::Signed));
+    assert_eq!(network.approval_requests.len(), 3);
+}
+
+/// The IDs of one attempt family differ in 24 bits, so one recurs after about 5,000 reservations.
+#[test]
+fn withheld_signature_of_a_released_nonce_does_not_replace_a_new_nonce_with_its_id() {
+    let (mut network, mut released_ids) = (Network::start(), HashSet::new());
+    network.signer.enable_audit_log();
+    let selector = create_counterparty_selector();
+    let nonce = loop {
+        network.frames.clear();
+        let header = RequestHeader { attempt_id: [1; 16], ..network.create_header() };
+        network.send_records(&[ParentRecord::Commit { header, is_reserved: true }]);
+        let Some(Reply::Nonce(nonce)) = network.get_reply(header.request_id) else {
+            panic!("expected a nonce")
+        };
+        if !released_ids.insert(nonce.id) {
+            break nonce;
+        }
+        // The request expires at once, and its task keeps waiting for the audit log.
+        let mut request = network.create_sign_request(nonce, selector);
+        request.header.timeout = Duration::ZERO;
+        let release = ParentRecord::Release { nonce_id: nonce.id };
+        network.send_records(&[ParentRecord::Sign(request), release]);
+    };
+    let finish_writes = |network: &mut Network, is_written| {
+        for _ in 0..2 {
+            network.signer.finish_audit_write(network.now, is_written);
+            network.run_until_idle();
+        }
+    };
+    finish_writes(&mut network, false);
+    let request_id = network.start_signing(nonce, selector);
+    finish_writes(&mut network, true);
+    assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
 }
