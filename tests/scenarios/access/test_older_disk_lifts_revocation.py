@@ -52,7 +52,8 @@ def test_older_disk_lifts_revocation(name: str, peer_name: str, keeper_name: str
         keepers = [keeper]
         if is_store_witness(keeper):
             keepers = [p for p in cluster.info["processes"] if is_store_witness(p)]
-        wait_until(lambda: all(get_revocation_path(p).exists() for p in [node, *keepers]), 10)
+        paths = [get_revocation_path(process) for process in [node, *keepers]]
+        require(wait_until(lambda: all(map(Path.exists, paths)), 10), "no peer has the revocation")
 
         for process in cluster.info["processes"]:
             cluster.kill_process(process)
@@ -61,7 +62,9 @@ def test_older_disk_lifts_revocation(name: str, peer_name: str, keeper_name: str
             get_revocation_path(node).unlink(missing_ok=True)
         for process in cluster.info["processes"]:
             cluster.restart_process(process)
-        check_promise(not can_sign(cluster, 4), "the revoked key is accepted again")
+        signers = cluster.find_processes("signer")
+        require(wait_until(lambda: all(map(is_ready, signers)), 15), "a signer is not ready")
+        check_promise(not can_sign(cluster, 6), "the revoked key is accepted again")
 
         require(reload_config(node, revoking_text), "the reload failed")
         require(reload_config(node, earlier_text), "the reload failed")

@@ -46,15 +46,14 @@ def test_corrupt_key_block_stops_cancellations() -> None:
         restart_and_wait(cluster, coordinator)
 
         tables = []
+        session_ids = []
         for nonce_id in nonce_ids:
             answer = describe_answer(cluster.send_request("DELETE", f"/v1/nonces/{nonce_id}"))
             require(answer == "released", f"the release answers {answer}")
             cluster.wait_until_signing("t")
             body = {"tree": "t", "message": "00", "timeout_ms": 20000}
-            requests = [
-                ("PUT", f"/v1/sessions/{create_uuid7()}-{create_uuid7()}", body)
-                for _ in range(SESSION_COUNT)
-            ]
+            session_ids.append([f"{create_uuid7()}-{create_uuid7()}" for _ in range(SESSION_COUNT)])
+            requests = [("PUT", f"/v1/sessions/{id_}", body) for id_ in session_ids[-1]]
             [client] = create_clients(cluster)
             answers = asyncio.run(send_at_rate(client, 800, requests))
             require(all("signature" in answer for answer in answers), f"{count_answers(answers)}")
@@ -78,3 +77,5 @@ def test_corrupt_key_block_stops_cancellations() -> None:
             wait_until(lambda: read_metric(holder, RESERVED_NONCES) == 0, 20),
             f"a.0 holds {read_metric(holder, RESERVED_NONCES)} nonces",
         )
+        lookup = cluster.send_request("GET", f"/v1/sessions/{max(session_ids[0])}")
+        require(("signature" in lookup) == IS_CONTROL, f"the block's last key answers {lookup}")

@@ -77,7 +77,7 @@ impl Simulation {
             return false;
         };
         let mut nodes = path.iter().map(String::as_str).chain([COORDINATOR]);
-        self.has_different_requests(nonce_id)
+        self.has_different_requests(nonce_id, self.now)
             || nodes.any(|node| self.checkers.dishonest_nodes.contains(node))
     }
 

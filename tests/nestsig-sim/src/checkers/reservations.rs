@@ -40,7 +40,8 @@ impl Simulation {
         };
         let is_claimed =
             matches!(self.read_consumption(nonce_id, self.now), Some(Consumption::Session(_)));
-        if is_claimed && self.calls.iter().any(is_release) || self.has_different_requests(nonce_id)
+        if is_claimed && self.calls.iter().any(is_release)
+            || self.has_different_requests(nonce_id, lost_at)
         {
             return;
         }
@@ -98,9 +99,10 @@ impl Simulation {
         })
     }
 
-    /// Returns whether requests that differ in what binds a nonce have named `nonce_id`.
-    pub(super) fn has_different_requests(&self, nonce_id: &str) -> bool {
-        let mut requests = self.calls.iter().filter_map(|entry| match &entry.call {
+    /// Returns whether requests that differ in what binds a nonce have named `nonce_id` by `time`.
+    pub(super) fn has_different_requests(&self, nonce_id: &str, time: Duration) -> bool {
+        let calls = self.calls.iter().filter(|entry| entry.submitted_at <= time);
+        let mut requests = calls.filter_map(|entry| match &entry.call {
             Call::Sign(call) if call.nonce_id.as_deref() == Some(nonce_id) => {
                 Some((&call.message, &call.selector))
             }
@@ -192,11 +194,11 @@ impl Simulation {
         witnesses: &WitnessSet,
         lifetime: &Period,
     ) -> bool {
-        // A group rebuilds its part, unless a node lacks the capability for that.
-        let is_irreplaceable = |id: &&ProcessId| {
-            self.processes[**id].role == Role::Signer
-                || !self.cluster.spec.unannounced_nodes.is_empty()
-        };
+        // A group rebuilds its part, unless a holder lacks the capability for that.
+        let lacks_capability = (holders.iter())
+            .any(|id| self.cluster.spec.unannounced_nodes.contains(&self.processes[*id].name));
+        let is_irreplaceable =
+            |id: &&ProcessId| self.processes[**id].role == Role::Signer || lacks_capability;
         holders.iter().filter(is_irreplaceable).any(|id| self.has_stopped_by(*id, *lifetime.end()))
             || holders.iter().any(|id| self.checkers.copies.has_detection(*id, lifetime))
             || self.checkers.faults.list_faults(lifetime).iter().any(|period| {
