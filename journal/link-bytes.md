@@ -114,6 +114,23 @@ Keeping the check would take six square roots at depth 4: by the table above abo
 **One difference is visible to a dishonest parent.** A group that must expand a path refuses an invalid point, without blaming a child, while other nodes sign.
 A parent that sends one on purpose can thus recognize a node with a child that lacks the capability, or a device that checks the points. No record's format or size differs.
 
+## Review
+
+A model that did not write the change read `6e6612ec`, and found no attack. It is no substitute for a cryptographer.
+
+| Attempt | Why it fails |
+|---|---|
+| One byte string in both encodings | For one key path, the full one is longer by `94 * depth - 62` bytes. The key path is enrolled, and levels cannot mix encodings. |
+| One compact path for two nonces, or at another index | It is admitted, but gives another `t`. The parent knows each digest, so it could always build the corresponding full path. |
+| Equal digests from a zero difference | A full path allows them too. The index comes from the enrollment, not from a search. |
+| The [depth attack](path-commitment.md) with invalid sums | They only save the attacker a point addition per hash. `t` hashes every lower sum, so `b0` is still undefined until all levels are chosen. |
+| An invalid point in arithmetic | Only the top sum and the hints are parsed for that. An expansion fails as a whole. |
+| A second partial signature, by repeating a request in the other encoding | Signing takes the secret nonce by value, whatever the request says. |
+| A Sign delta with another request's tree key | The base holds only what the same sender has put in the same frame, and admission checks the decoded request. |
+
+The two encodings did cause one defect elsewhere. Because of them, the binding of a reserved nonce omitted the path. A parent could repeat a request with another path, and a group
+then quarantined its honest children for their kept replies. Since `ff59bf49` the binding includes the compact form of the path.
+
 ## Not built
 
 | Option | Saves, of 724 bytes at depth 4 | Why not |

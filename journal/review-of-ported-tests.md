@@ -62,3 +62,46 @@ Only that unit test and the tests of `checkers.rs` were also run with a safeguar
 
 Most of the first eight findings have a precondition that the test never checked. When the evidence moved to the witnesses, or the retention clock began to wait for a client,
 the test kept passing without its fault. A `require` for the faulty state would have failed instead.
+
+## Second review: the binding request, fetches and reconciliation
+
+A model that wrote none of the changes read the tests, checkers and scenarios in `20c0f02e..8b682feb`, except new test files and unit tests inside source files. Deleted files were
+compared with their successors by test name. Most changes follow the design or are stricter: the checkers lost their excuses for recovered forks, takeovers, and losses at groups.
+
+### Repaired
+
+| Test | Weakening | Repair |
+|---|---|---|
+| `revoked_approver_still_approves` | Its fault was replaced, which hid [a regression](bugs/access/revoked-approver-still-approves.md). | The signer is fixed, and both faults run. |
+| `corrupt_key_block_stops_cancellations` | Nothing showed that the damage existed. No scan is needed any more, so the dropped check had to go. | A lookup of the block's last key must fail. |
+| `older_disk_lifts_revocation` | It waited 4 s instead of 6 s, counted from a restart of every process, and ignored the result of a wait. | 6 s after the signers are ready, and a `require` |
+| The simulator's checker of losses | A different request excused a loss that preceded it. A node without capabilities excused any group's restart. | The request must come first, and the node must be a holder. |
+
+`RARE_SIGNER_SHAPES` exempted a final failure of a fetch, which no signer could send. Since `66de8726` one can, with a test.
+
+### Still looser
+
+| Test | Change | Judgment |
+|---|---|---|
+| `may_lose_cancellation` | Any node without capabilities excuses a lost cancellation, even without a fault. | Wider than its reason. It should need a fault and a holder. |
+| `waits_for_rate_limit`, `may_lack_slot`, `has_moved_after_no_result` | New excuses for rejections, blame and losses | Each has a real cause. The first accepts a limit in any tree, and the last ignores the order of the calls. |
+| The fault harness's losses | Different requests excuse any loss of their nonce, in any order. The run with paused witnesses no longer forbids every loss. | It follows the design, and has planted violations. The order should count. |
+| The simulated store | A scan never fails or stalls. | A gap for the scans of write intents |
+| `timeout_of_a_healthy_child_violates_promise_4` | A script with a control replaces the seeds and `LostHeartbeats`. | It tests the checker, but no longer that seeded runs find a false timeout. |
+| `attempt_outlives_its_call`, two other tests with a slow leaf, `burst_waits_for_a_rate_limit` | Calls get 20 s instead of 2 s. | A real cost of the design: no attempt outlasts its call, so a signer that holds every request for longer needs a longer timeout. |
+| `removed_child_completes_a_sent_attempt` | It now answers `outcome_unknown`, and signs once the tree is back. | A weaker outcome that loses nothing |
+| Tests that sign after `failed` | They repeat the request, since another one now loses the nonce. | A narrower promise, which its own test states |
+| `slow_approver_limits_ordinary_sessions` | Deleted for an expected failure in the simulator | The bug stays open, but no test has real processes. |
+| `refusal_flood_delays_sessions` | It counts reports instead of timing sessions. | Strict now, but it tests a cause, and its control cannot fail. |
+| `repeat_names_culprit_of_ended_fault` | It forbids only the recovered signer, and no longer requires that one was ever named. | It can still fail, but could pass without its first fault. |
+| `late_attempt_overtakes_takeover` | It no longer waits for the late attempt to arrive. | The same |
+
+### Accepted
+
+`takeovers.rs` and the signer's `checks.rs` have successors in `concurrent_runs.rs` and `binding.rs`, except for the tests of removed mechanisms. Two tests are inverted with the design: reserved requests
+share the approver's concurrency limit, and a full link refuses them but keeps their nonces. `paused_group_blames_healthy_child` pauses both replicas, since one alone no longer causes a failure.
+`af2cd488` moved the first seeds of 16 searches for removed safeguards, which must still find their violations.
+The example channel's count of signatures is a range, because reconnections repeat a commitment.
+
+The same review read the signer. One defect of its audit log remains: after `signed`, a refused repeat adds a `refused` line, and a later repeat sends the kept reply without a line.
+The log then reads as if the signature had been withheld.
