@@ -38,6 +38,8 @@ Binding is thus mainly a simplification. It removed 3,445 lines of source and ad
   `failed`, so such a program would have announced the bound nonce at every reconnection. The second request now waits until its deadline for the first one's claim, and then records a loss.
 - **Only signers keep replies.** A group that kept its sum also survived the restart of a leaf that had signed. A model that tested it froze such a leaf after a
   failed session, and still got the signature under a new ID, without a time limit.
+- **A kept reply is approved and logged again** after a refused repeat or a change of the approver. A model's review found it sent after its approver's revocation,
+  and behind a `refused` line, which reads as withheld.
 - **The claim is repeated until the store answers.** A seed lost a device's only signature to one failed sync.
 
 ## What users lose

@@ -103,5 +103,5 @@ share the approver's concurrency limit, and a full link refuses them but keeps t
 `af2cd488` moved the first seeds of 16 searches for removed safeguards, which must still find their violations.
 The example channel's count of signatures is a range, because reconnections repeat a commitment.
 
-The same review read the signer. One defect of its audit log remains: after `signed`, a refused repeat adds a `refused` line, and a later repeat sends the kept reply without a line.
-The log then reads as if the signature had been withheld.
+The same review read the signer. It found one defect of the audit log, [now fixed](binding-sign.md): after `signed` and a refused repeat, a later repeat sent the kept reply without a line.
+The log then read as if the signature had been withheld.

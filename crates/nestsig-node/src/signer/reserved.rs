@@ -25,19 +25,19 @@ impl Signer {
         context: Box<SigningContext>,
     ) {
         let violated_rule = self.policy.check_rules(&self.parents, &request, &context.selector);
-        if let Some(rule) = violated_rule {
-            return self.replies.refuse_request(&mut self.parents, request, context, rule);
-        }
         if let Some(reply) = self.parents.take_kept_reply(&request) {
-            if !self.policy.needs_approval(reply.approver_generation) {
+            if violated_rule.is_none() && !self.policy.needs_approval(reply.approver_generation) {
                 let signature = reply.signature.to_bytes();
                 self.parents.keep_reply(&request, reply);
                 return self.parents.send_partial_signature(now, request, signature);
             }
-            // The approver's key may have been revoked, so a new task asks the current one.
+            // A new task asks the current approver, and logs the signature again after a refusal's line.
             if let Some(value) = self.parents.get_reserved_value(&request) {
                 *value = Some(Payload::Signature(reply.signature, reply.incarnation_id));
             }
+        }
+        if let Some(rule) = violated_rule {
+            return self.replies.refuse_request(&mut self.parents, request, context, rule);
         }
         let joined = &mut self.replies.joined_requests;
         if let Some(incarnation_id) = joined.get_incarnation(&key) {

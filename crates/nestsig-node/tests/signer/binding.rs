@@ -284,7 +284,8 @@ fn kept_reply_is_withheld_while_a_rule_forbids_its_request() {
         assert_eq!(run_repeat(&mut network, &request), Some(REFUSED));
         network.signer.set_policy(network.now, Policy::default());
         assert_eq!(run_repeat(&mut network, &request), Some(Reply::Signed));
-        assert_eq!(count_signatures(&network), 1.0);
+        // The counter follows the audit lines. Both replies verify for one request, and so are equal.
+        assert_eq!(count_signatures(&network), 2.0);
         assert_eq!(read_metric(&network.signer, "parent_requests", ""), 0.0);
     }
 }
@@ -339,4 +340,20 @@ fn withheld_signature_of_a_released_nonce_does_not_replace_a_new_nonce_with_its_
     let request_id = network.start_signing(nonce, selector);
     finish_writes(&mut network, true);
     assert_eq!(network.get_reply(request_id), Some(Reply::Signed));
+}
+
+#[test]
+fn kept_reply_gets_a_new_audit_line_after_a_refused_repeat() {
+    let mut network = Network::start();
+    network.signer.enable_audit_log();
+    let request = create_reserved_request(&mut network);
+    for (is_frozen, expected) in [(false, Reply::Signed), (true, REFUSED), (false, Reply::Signed)] {
+        network.signer.set_policy(network.now, Policy { is_frozen, ..Policy::default() });
+        let request_id = network.send_repeat(&request);
+        network.signer.finish_audit_write(network.now, true);
+        network.run_until_idle();
+        assert_eq!(network.get_reply(request_id), Some(expected));
+        let decision = &network.audit_entries.last().unwrap().decision;
+        assert_eq!(*decision == AuditDecision::Signed, !is_frozen);
+    }
 }

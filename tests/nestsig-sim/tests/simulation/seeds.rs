@@ -4,7 +4,7 @@ use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
 
 /// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
 /// `signer_can_fail_commits_in_every_way_that_a_group_does`.
-const RARE_SIGNER_SHAPES: [RecordShape; 12] = [
+const RARE_SIGNER_SHAPES: [RecordShape; 13] = [
     ("fetch", "final failure"),
     ("fetch", "loss"),
     ("fetch", "retryable failure"),
@@ -17,6 +17,8 @@ const RARE_SIGNER_SHAPES: [RecordShape; 12] = [
     ("reservation", "retryable failure"),
     // `lost_nonces_beyond_the_report_rate_get_blank_reports_unless_they_may_be_reserved`
     ("sign", "blank failure"),
+    // `check_fetch` of the conformance suite
+    ("trace", "live"),
     ("trace", "retryable failure"),
 ];
 
