@@ -172,6 +172,13 @@ def list_role_rows(run: Run, role: str) -> Rows:
             for gauges in (process.gauges for process in processes)
         )
         yield f"{title}s: a pool is empty, % of time (spread)", format_spread(empty_shares)
+        stripe_counts = (
+            count
+            for process in processes
+            for gauges in process.gauges
+            for count in group_by_label(gauges, "child_stripes", "child").values()
+        )
+        yield f"{title}s: stripes of a child (spread)", format_spread(stripe_counts)
 
 
 def describe_last_host(run: Run, role: str) -> str:

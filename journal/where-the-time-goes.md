@@ -150,3 +150,8 @@ latency is only a model of theirs, and their tail comes from their number.
 
 The set's capacity was near 50,000/s, so the second row shows no gain, and cannot exclude a small loss. With the fix, no sampled window of the second run fell below 1,800.
 The busiest coordinator's I/O thread then ran 86 to 90% of the time, while groups and signers were about half idle. Compact paths had cut the groups' bytes to 30 KB per session.
+
+## After the binding Sign and stripes
+
+**Question** Do the binding Sign, quota reconciliation and stripes raise the rates on 60 machines, and what limits them next? Stripes begin at 16,000/s, and channel updates
+saturate one machine at 4,000/s. Do groups go idle after an overload, and does a machine's failure at 20,000/s lose a reservation?
