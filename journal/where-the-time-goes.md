@@ -7,7 +7,7 @@ network, the store or the choice of replicas? One machine cannot tell, because i
 
 ## Answer
 
-The code is `20c0f02e` with two more metrics, `nestsig_sampled_phase_seconds_total` and `nestsig_child_reply_seconds`.
+The [latest table](#after-the-binding-sign-and-stripes) is at the end. Here the code is `20c0f02e` with two more metrics, `nestsig_sampled_phase_seconds_total` and `nestsig_child_reply_seconds`.
 
 **The machines mostly wait, so the coordination has to change.** The highest rate with every session signed was 60,000/s, a quarter of the hardware's limit of about 230,000/s.
 No run met a p99 of 100 ms, not even at 4,000/s. At 40,000/s, p50 is 8.5 times the least latency, and half of the groups' and signers' cores are idle.
@@ -155,3 +155,74 @@ The busiest coordinator's I/O thread then ran 86 to 90% of the time, while group
 
 **Question** Do the binding Sign, quota reconciliation and stripes raise the rates on 60 machines, and what limits them next? Stripes begin at 16,000/s, and channel updates
 saturate one machine at 4,000/s. Do groups go idle after an overload, and does a machine's failure at 20,000/s lose a reservation?
+
+**Answer** The rates did not rise, and ordinary sessions became slower. A fourth set ran `aafe5acf` alternately with `54d0663a`. Its arithmetic limit was 270,000/s, 1.7 times lower than the second set's.
+It signed at most 40,000 ordinary sessions/s, or 20,000/s as channel updates, with either build.
+
+1. **At 40,000/s, p50 rose 1.5 to 1.9 times, at equal CPU.** The tree has most of the increase, and admission most of the rest.
+2. **The next limit is the slowest group host.** One host with about 50% steal answered in 130 to 230 ms, and the median one in 20 to 27. Its two replicas kept 14 to 17% of their groups' load in
+   five of six cases and 6% in one, against 9% before. A session needs both groups, while 39% or more of the groups' and signers' cores are idle.
+   Stripes are the suspect, since they divide the load by rate and the signers' replicas now get equal halves. No run had only them disabled.
+3. **Channel updates take 8% less CPU, and are no faster.** In one pair of runs, completing our commitment fell from 740 to 550 ms at the median, and reserving rose from 350 to 630.
+   Lookup and recording take a third of a session, with the busiest Raft thread at 60%.
+4. **Groups go idle after an overload.** In the 6 s after the run with updates at 40,000/s, the busiest group used 0.012 cores. One link had closed since the start.
+5. **`nestsig_child_stripes`** is 4 at the coordinators, also for updates at 20,000/s, and had fallen to 2 for some children just after the load. At groups it is 1 in at least 90% of the samples.
+
+Delayed replies, 20 to 25 s. `54d0663a` is in parentheses. The runs are the last of each load below, but the second at 40,000/s.
+
+| Times in ms | 40,000 | 60,000 | 100,000 | Channels 20,000 | Channels 40,000 |
+|---|---|---|---|---|---|
+| Signed and verified per second | 40,057 (40,021) | 34,149 (39,832) | 39,486 | 18,185 (19,981) | 19,850 |
+| Not signed within 2 s, % | 0 (0) | 43 (34) | 60 | 9.9 (0.12) | 51 |
+| Signed: p50, p90, p99, maximum | 352 / 750 / 1,170 / 1,777 (196 / 428 / 768 / 1,413) | 441 / 1,031 / 1,726 / 2,126 (366 / 830 / 1,375 / 1,904) | 421 / 974 / 1,496 / 2,163 | 503 / 984 / 1,838 / 3,621 (572 / 982 / 1,365 / 2,750) | 609 / 1,226 / 1,796 / 3,116 |
+| Least latency, and signed p50 ÷ it | 17 / 21 (17 / 12) | 17 / 26 (17 / 22) | 17 / 25 | 17 / 30 (17 / 34) | 17 / 36 |
+| Network limit of groups, 1,000/s | 259 (257) | 305 (296) | 316 | 174 (166) | 191 |
+| Phase lookup: typical, slowest 1% | 3.9 / 9.0 (2.1 / 2.9) | 11 / 32 (8.9 / 9.7) | 14 / 24 | 46 / 49 (53 / 58) | 40 / 36 |
+| Phase admission: typical, slowest 1% | 17 / 362 (2.4 / 5.5) | 62 / 176 (40 / 447) | 47 / 337 | 19 / 45 (10 / 29) | 74 / 482 |
+| Phase tree: typical, slowest 1% | 255 / 768 (156 / 871) | 260 / 1,171 (199 / 717) | 226 / 634 | 228 / 1,071 (206 / 834) | 285 / 860 |
+| Phase recording: typical, slowest 1% | 31 / 56 (18 / 27) | 40 / 121 (47 / 64) | 49 / 123 | 96 / 93 (108 / 128) | 91 / 101 |
+| All phases: typical, slowest 1% | 327 / 1,232 (193 / 924) | 409 / 1,612 (323 / 1,280) | 375 / 1,199 | 415 / 1,283 (401 / 1,077) | 521 / 1,515 |
+| Store commit: p50, p99 | 2.4 / 20 (2.1 / 10) | 2.3 / 15 (3.5 / 21) | 2.0 / 9.6 | 2.6 / 21 (3.6 / 23) | 2.3 / 18 |
+| Replies to depth 3: p50 (spread) | 27 / 50 / 145 (20 / 34 / 164) | 28 / 40 / 177 (25 / 40 / 156) | 30 / 57 / 129 | 23 / 44 / 204 (21 / 52 / 80) | 28 / 57 / 168 |
+| Coordinators: computing, kernel, other, steal, disk, idle, % | 20 / 5 / 12 / 16 / 4 / 45 (20 / 5 / 13 / 9 / 4 / 49) | 18 / 4 / 10 / 9 / 3 / 56 (21 / 5 / 11 / 13 / 3 / 46) | 23 / 4 / 9 / 4 / 2 / 58 | 36 / 6 / 12 / 7 / 4 / 34 (41 / 8 / 12 / 6 / 3 / 30) | 40 / 7 / 12 / 3 / 3 / 35 |
+| Coordinators: CPU µs, KB sent per session | 143 / 1.3 (146 / 1.3) | 156 / 1.1 (160 / 1.2) | 161 / 1.1 | 548 / 2.5 (574 / 2.7) | 555 / 2.3 |
+| Coordinators: busiest I/O thread runs, queues, % | 69 / 4.6 (63 / 4.5) | 81 / 2.3 (73 / 2.5) | 82 / 1.5 | 69 / 9.4 (74 / 18) | 76 / 9.5 |
+| Busiest Raft thread, disk, % | 32 / 80 (42 / 85) | 37 / 61 (43 / 64) | 34 / 41 | 62 / 76 (60 / 66) | 60 / 62 |
+| Coordinators: stripes of a child (spread) | 4.0 / 4.0 / 4.0 | 4.0 / 4.0 / 4.0 | 4.0 / 4.0 / 4.0 | 4.0 / 4.0 / 4.0 | 4.0 / 4.0 / 4.0 |
+| Groups: computing, kernel, other, steal, disk, idle, % | 25 / 5 / 15 / 17 / 0 / 39 (25 / 5 / 17 / 16 / 0 / 38) | 18 / 4 / 13 / 14 / 0 / 52 (21 / 4 / 15 / 14 / 0 / 45) | 19 / 3 / 12 / 7 / 0 / 58 | 24 / 4 / 16 / 16 / 0 / 40 (31 / 6 / 20 / 16 / 0 / 26) | 24 / 4 / 16 / 15 / 0 / 41 |
+| Groups: busy, % (spread) | 65 / 81 / 85 (65 / 81 / 88) | 47 / 72 / 90 (57 / 75 / 87) | 43 / 59 / 87 | 62 / 80 / 83 (75 / 84 / 86) | 56 / 81 / 88 |
+| Groups: CPU µs, KB sent per session | 635 / 32 (642 / 32) | 552 / 27 (553 / 28) | 497 / 26 | 1,310 / 47 (1,553 / 50) | 1,225 / 43 |
+| Groups: a pool is empty, % of time (spread) | 18 / 35 / 47 (0.0 / 12 / 47) | 11 / 31 / 57 (5.9 / 18 / 43) | 12 / 29 / 60 | 9.1 / 23 / 39 (4.5 / 18 / 28) | 18 / 35 / 50 |
+| Groups: stripes of a child (spread) | 1.0 / 1.0 / 4.0 | 1.0 / 1.0 / 3.0 | 1.0 / 1.0 / 3.0 | 1.0 / 1.0 / 3.0 | 1.0 / 1.0 / 4.0 |
+| Signers: computing, kernel, other, steal, disk, idle, % | 32 / 4 / 14 / 8 / 0 / 42 (32 / 4 / 15 / 8 / 0 / 41) | 23 / 3 / 11 / 5 / 0 / 58 (27 / 4 / 13 / 6 / 0 / 50) | 26 / 3 / 11 / 6 / 0 / 54 | 30 / 4 / 13 / 9 / 0 / 44 (34 / 5 / 18 / 7 / 0 / 37) | 32 / 4 / 13 / 7 / 0 / 45 |
+| Signers: CPU µs, KB sent per session | 812 / 8.2 (824 / 8.0) | 683 / 6.9 (688 / 6.8) | 662 / 7.0 | 1,669 / 7.7 (1,704 / 7.5) | 1,584 / 7.0 |
+| Signers: load by replica, % | 50 / 50 (66 / 34) | 49 / 51 (63 / 37) | 46 / 54 | 55 / 45 (65 / 35) | 51 / 49 |
+| Busiest group host ÷ median | reply 1.8x, work 0.6x, arithmetic time 1.6x, busy 85%, steal 48% | reply 4.2x, work 0.7x, arithmetic time 1.6x, busy 90%, steal 53% | reply 2.6x, work 0.8x, arithmetic time 1.6x, busy 87%, steal 44% | reply 1.0x, work 1.3x, arithmetic time 0.9x, busy 83%, steal 48% | reply 3.4x, work 0.7x, arithmetic time 1.6x, busy 88%, steal 49% |
+| Last signer host ÷ median | reply 2.3x, work 1.0x, arithmetic time 1.0x, busy 82%, steal 38% | reply 2.5x, work 1.0x, arithmetic time 1.0x, busy 77%, steal 41% | reply 1.4x, work 1.1x, arithmetic time 1.0x, busy 54%, steal 15% | reply 1.8x, work 1.0x, arithmetic time 1.1x, busy 84%, steal 32% | reply 1.7x, work 1.0x, arithmetic time 0.9x, busy 84%, steal 43% |
+
+All runs, in order. Cells have the signed rate, and p50 and p99 of the signed sessions. Both builds had the load generator of `aafe5acf`. No signature was invalid.
+
+| Offered sessions/s | `aafe5acf` | `54d0663a` |
+|---|---|---|
+| 40,000 | 39,700: 304, 1,280; 40,100: 352, 1,170; 39,000: 375, 1,340 | 40,000: 201, 743; 40,000: 196, 768 |
+| 60,000 | **4,100**: 781, 2,499; 34,100: 441, 1,726 | 39,800: 366, 1,375 |
+| 100,000 | **17,500**: 553, 2,060; 39,500\*: 421, 1,496 | |
+| Updates, 20,000 | **11,400**: 2,465, 7,379; 18,200\*: 503, 1,838 | 13,700: 609, 2,607; 20,000\*: 572, 1,365 |
+| Updates, 40,000 | 19,900\*: 609, 1,796 | |
+
+\* Two load generators with half of the rate each, and the higher of their percentiles. Updates then have 30,000 channels each, instead of 120,000 in all.
+These are fewer than three runs of each build. `aafe5acf` precedes `8b682feb`, which changes stripes, and the deletion of write intents under Raft.
+
+**Three consecutive runs, in bold, collapsed outside the sampled phases.** At 60,000/s the client got no signature for 17 s, while the coordinators signed 31,000/s in a typical 458 ms.
+In the run that did not collapse, the client's one thread was 72% busy, and its top functions were the scan of all pending calls at each tick. The guess is that a backlog there
+sustains itself. It is unconfirmed, and no run of `54d0663a` showed it.
+
+### Faults
+
+One run of 34 s had updates at 20,000/s, uniform over 40,000 channels, which is this set's capacity. A fault of 3 s began every 6 s: a pause and then a kill of the host of
+`regions`' first replica, and a pause and then a kill of the store's leader.
+
+- **No reservation was reported lost:** no call got `nonce_lost`, and `nestsig_lost_reservations_total` was 0. No signature was invalid. Records were not read again afterwards.
+- **The group host's pause failed about 15,000 sessions,** although three replicas were up. The first named `regions` with `timeout`. Of the sessions due in the 2 s after it, 5% were signed.
+  The three later faults failed at most 110.
+- In all, 61% were signed, the slowest in 12 s, and 34% were rejected. 3% ended as `outcome_unknown`. `54d0663a` did not run this test.
