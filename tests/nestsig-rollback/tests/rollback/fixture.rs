@@ -9,6 +9,7 @@ use nestsig_musig::KeySelector;
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_tls::testing::TestAuthority;
 use nestsig_tls::{CredentialFiles, Target};
+use nestsig_wire::NonceState;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, ChildStdout, Command};
@@ -159,7 +160,16 @@ impl Parent {
         request
     }
 
+    /// Waits while the signer lacks the witness of `nonce`, and so would answer a request with `unavailable`.
+    async fn wait_for_witness(&mut self, nonce: IssuedNonce) {
+        let link = Mutex::new(&mut self.link);
+        let has_witness =
+            async || link.lock().await.query_nonce(nonce).await.unwrap() != NonceState::Unknown;
+        wait_until("the signer has reached its witness", has_witness).await.unwrap();
+    }
+
     pub(crate) async fn assert_signs(&mut self, nonce: IssuedNonce) -> PreparedRequest {
+        self.wait_for_witness(nonce).await;
         let request = self.prepare_request(nonce);
         self.link.sign_request(&request).await.unwrap();
         request
@@ -177,6 +187,7 @@ impl Parent {
     }
 
     pub(crate) async fn assert_refuses(&mut self, nonce: IssuedNonce) {
+        self.wait_for_witness(nonce).await;
         let request = self.start_signing(nonce);
         self.assert_nonce_lost(&request).await;
     }

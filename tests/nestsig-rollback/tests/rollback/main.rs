@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use nestsig_harness::wait_until;
 use nestsig_wire::NonceState;
+use nestsig_wire::report::Reason;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -150,7 +151,8 @@ async fn impostor_with_the_witness_name_and_ca_gets_no_request() {
     wait_until("the signer has redialed three times", has_redialed).await.unwrap();
     assert_eq!(copy.link.query_nonce(unused).await.unwrap(), NonceState::Unknown);
     let request = copy.start_signing(used);
+    copy.link.expect_failure(&request.request.header, Some(Reason::Unavailable)).await.unwrap();
     fixture.proxy.lock().await.upstream_address = fixture.witness.get_address();
-    copy.assert_nonce_lost(&request).await;
+    copy.assert_refuses(used).await;
     assert_eq!(impostor.count_frames().await, 0);
 }
