@@ -18,6 +18,7 @@ knows, and creates no secret nonce. A group without an entry asks its children a
 | Only a possible holder's answer shows a loss | A signer's sibling has never had the nonce. Replica tags still decide who may be the holder. |
 | A Fetch may be answered by a Loss | Otherwise a failed rebuild names only the group. |
 | A session's Fetch may be answered by a Failure | In the first version, a dead leaf below a restarted group made every repeat name that group as `late`. The session now keeps the fetch's culprit if its attempt names an ancestor. |
+| A silent holder with a working sibling is a verdict only after a fetch | On 60 machines at their capacity, a pause of one group host failed about 15,000 sessions whose fetches had no time. The simulator showed the same with short calls. |
 | A rebuilt entry belongs to no link, and asks for a new list | Its parent may have no entry, so only [reconciliation](quota-reconciliation.md) can free it. |
 | Only the tree's enrolled parent may cause a rebuild | A group's children cannot tell its parents apart. |
 

@@ -248,14 +248,15 @@ impl ReservedAttempts {
         Ok(())
     }
 
-    /// Returns the blame of the fetches if `blame` only names an ancestor of their culprit as late or silent.
+    /// Returns the blame of the fetches if `blame` only names an ancestor of their culprit as late or silent, or lacks their verdict.
     fn refine_blame(&self, blame: Blame) -> Blame {
         let is_ancestor = |fetched: &&Blame| {
             let (Some(upper), Some(lower)) = (get_culprit(&blame), get_culprit(fetched)) else {
                 return false;
             };
             [CulpritReason::Late, Reason::Timeout.into()].contains(&upper.reason)
-                && is_below(lower, upper)
+                && (is_below(lower, upper)
+                    || lower.path == upper.path && matches!(fetched, Blame::Verdict(_)))
         };
         self.fetch_blame.as_ref().filter(is_ancestor).cloned().unwrap_or(blame)
     }

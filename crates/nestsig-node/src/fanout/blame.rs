@@ -6,9 +6,9 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use nestsig_wire::Failure;
 use nestsig_wire::machine::PeerId;
 use nestsig_wire::report::{Finding, Reason};
+use nestsig_wire::{Capabilities, Failure};
 
 use super::replica::Health;
 use super::replica_set::ReplicaSet;
@@ -61,6 +61,18 @@ pub(super) fn explain_closed_link(replicas: &ReplicaSet, peer: PeerId) -> Fault 
 /// Returns the verdict on the silent `peer`, which no sibling can replace as the holder of a reserved nonce.
 pub(super) fn blame_silent_holder(replicas: &ReplicaSet, peer: PeerId) -> Fault {
     Fault::new(Some(replicas.get_peer_name(peer)), Reason::Timeout, false)
+}
+
+/// Returns the fault of a request for the silent holder `peer`. Only a fetch shows whether a sibling can replace it.
+pub(super) fn explain_silent_holder(replicas: &ReplicaSet, peer: PeerId) -> Fault {
+    let is_substitute = |other: &PeerId| {
+        replicas[*other].supports(Capabilities::FETCH) && !replicas.is_silent(*other)
+    };
+    if replicas.get_child(peer).peers.iter().any(is_substitute) {
+        Fault::new(Some(replicas.get_peer_name(peer)), Reason::DeadlineTooShort, true)
+    } else {
+        blame_silent_holder(replicas, peer)
+    }
 }
 
 /// Returns the fault for the `failure` of `request_id` that `peer` sent. If it `has_timed_out`, it may be a

@@ -13,7 +13,7 @@ use nestsig_wire::reservation_id::{
 };
 use nestsig_wire::{Capabilities, ReplicaId};
 
-use super::blame::{blame_silent_holder, explain_closed_link};
+use super::blame::{explain_closed_link, explain_silent_holder};
 use super::nonce::ChildNonce;
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
@@ -178,7 +178,7 @@ impl ReplicaSet {
         if may_know_id && self[nonce.peer].is_connected() && !is_silent(&nonce.peer) {
             Ok(())
         } else if self.list_holders(nonce).peers.iter().all(is_silent) {
-            Err(blame_silent_holder(self, nonce.peer))
+            Err(explain_silent_holder(self, nonce.peer))
         } else {
             Err(explain_closed_link(self, nonce.peer))
         }

@@ -147,3 +147,21 @@ fn silent_leaf_is_named_below_a_group_that_lacks_its_part() {
         }
     }
 }
+
+#[test]
+fn silent_group_with_a_working_sibling_fails_no_session() {
+    for name in ["desk", "team"] {
+        let mut spec = create_spec().with_replicas(name, 2);
+        spec.link_delays.insert("team-1".into(), Duration::from_millis(200));
+        for timeout_ms in (700..=1500).step_by(100) {
+            let simulation = &mut start_simulation(spec.clone());
+            simulation.run_for(Duration::from_secs(2));
+            let call = create_reserved_session(simulation, "n");
+            simulation.inject_fault(name, 0, Fault::Pause);
+            simulation.submit_call(call.clone(), Duration::from_millis(timeout_ms));
+            simulation.run_for(Duration::from_secs(2));
+            let result = simulation.execute_call(call);
+            assert!(result.is_ok(), "{name}, after {timeout_ms} ms: {result:?}");
+        }
+    }
+}

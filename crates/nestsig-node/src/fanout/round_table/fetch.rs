@@ -58,6 +58,8 @@ struct Search {
     report: Option<Report>,
     /// The first failure that a replica has reported.
     fault: Option<Fault>,
+    /// Whether a replica has answered without a result, and so may still be a substitute.
+    has_unknown_answer: bool,
 }
 
 /// A replica's answer to a fetch, or to the query that replaces it.
@@ -84,7 +86,14 @@ impl Search {
         let mut candidates = Vec::from_iter(holders.peers.iter().copied().chain(substitutes));
         candidates.sort_by_key(|peer| !is_responsive(replicas, *peer));
         let known = known.map(ChildNonce::copy_reserved);
-        Self { known, candidates: candidates.into(), holders, report: None, fault: None }
+        Self {
+            known,
+            candidates: candidates.into(),
+            holders,
+            report: None,
+            fault: None,
+            has_unknown_answer: false,
+        }
     }
 
     fn describe_loss(&mut self, replicas: &ReplicaSet, peer: PeerId) -> Fault {
@@ -169,7 +178,10 @@ impl<T> RoundTable<T> {
                 search.fault.get_or_insert(fault);
                 return self.ask_next_replica(now, children, round_id, index);
             }
-            Answer::Unknown => return self.ask_next_replica(now, children, round_id, index),
+            Answer::Unknown => {
+                search.has_unknown_answer = true;
+                return self.ask_next_replica(now, children, round_id, index);
+            }
         };
         let Holders { peers, is_exhaustive } = &mut search.holders;
         if peers.extract_if(.., |holder| *holder == peer).count() > 0 {
@@ -345,7 +357,8 @@ impl Fetch {
             }
             nonces.push(None);
             reported_fault = reported_fault.or(search.fault);
-            let is_silent = search.holders.peers.iter().all(|holder| replicas.is_silent(*holder));
+            let is_silent = !search.has_unknown_answer
+                && search.holders.peers.iter().all(|holder| replicas.is_silent(*holder));
             silent_holder = silent_holder
                 .or((is_silent && search.holders.peers.contains(&peer)).then_some(peer));
         }

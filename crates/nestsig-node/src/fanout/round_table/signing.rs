@@ -11,7 +11,7 @@ use nestsig_wire::report::Reason;
 use nestsig_wire::{Capabilities, ParentRecord, SignRequest, SigningContext};
 
 use super::{Children, RoundKind, RoundTable, create_request_header};
-use crate::fanout::blame::{blame_silent_holder, explain_closed_link};
+use crate::fanout::blame::{explain_closed_link, explain_silent_holder};
 use crate::fanout::round::Reply;
 use crate::fanout::single_use::{MIN_SINGLE_USE_TIMEOUT, Usage};
 use crate::fanout::{ChildNonce, Fault, Outcome, ReplicaSet, RoundHeader};
@@ -107,7 +107,7 @@ impl<T> RoundTable<T> {
         let rounds = self.rounds.iter().filter(|(_, round)| round.is_reserved_signing());
         let mut failures = Vec::from_iter(rounds.filter_map(|(round_id, round)| {
             let peer = round.list_missing_peers().find(|peer| replicas.is_silent(*peer))?;
-            Some((*round_id, blame_silent_holder(replicas, peer)))
+            Some((*round_id, explain_silent_holder(replicas, peer)))
         }));
         failures.sort_unstable_by_key(|(round_id, _)| *round_id);
         for (round_id, fault) in failures {
@@ -145,7 +145,7 @@ impl<T> RoundTable<T> {
             match usage {
                 None => replicas.check_holder(nonce)?,
                 Some((_, Usage::Sent { peer, .. })) if replicas.is_silent(peer) => {
-                    return Err(blame_silent_holder(replicas, peer));
+                    return Err(explain_silent_holder(replicas, peer));
                 }
                 Some(_) => {}
             }
