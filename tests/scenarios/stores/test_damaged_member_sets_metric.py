@@ -46,8 +46,12 @@ def test_damaged_member_sets_metric():
             return {read_metric(member, "nestsig_raft_applied_index") for member in members}
 
         require(wait_until(lambda: len(read_applied_indexes()) == 1, 10), "a member lags")
-        restart_and_wait(cluster, follower)
-        [path] = find_tables(damaged)
+        # A restart flushes what the follower has applied, and a compaction may then replace that file.
+        for _ in range(3):
+            restart_and_wait(cluster, follower)
+            if len(paths := find_tables(damaged)) == 1:
+                break
+        [path] = paths
         require(find_tables(erased), "no table file has the signature")
         if not IS_CONTROL:
             with open(path, "r+b") as table:
