@@ -46,7 +46,7 @@ def test_damaged_member_sets_metric():
             return {read_metric(member, "nestsig_raft_applied_index") for member in members}
 
         require(wait_until(lambda: len(read_applied_indexes()) == 1, 10), "a member lags")
-        # A restart flushes what the follower has applied, and a compaction may then replace that file.
+        # A restart flushes the applied records, and a compaction may then replace that file.
         for _ in range(3):
             restart_and_wait(cluster, follower)
             if len(paths := find_tables(damaged)) == 1:
