@@ -42,6 +42,50 @@ Binding is thus mainly a simplification. It removed 3,445 lines of source and ad
   and behind a `refused` line, which reads as withheld.
 - **The claim is repeated until the store answers.** A seed lost a device's only signature to one failed sync.
 
+## Results
+
+`large.toml`, replicated, delayed replies, 120,000 channels, 4,000 sessions/s, 32 AMD EPYC threads without IFMA and without steal time. The commits ran alternately, three times, each
+with a new cluster and with `nestsig bench` of `92ab840c`. A cluster served 30 s of ordinary sessions, 60 s of `--channel-updates`, and 15 s with `--sequential-calls`.
+Every session was signed in time and verified. `92ab840c` also has fetches, reconciliation, stripes, compact paths and write intents, so **these are their combined effects.** Times are in ms.
+
+| Load | Figure | `21bc6881` | `92ab840c` |
+|---|---|---|---|
+| Ordinary | p99 | 30, 29, 29 | 26, 27, 26 |
+| | CPU per session | 3.77, 3.65, 3.58 | 3.38, 3.48, 3.34 |
+| Updates, a received commitment in one round trip | p99 of sessions | 648, 590, 600 | 181, 165, 95 |
+| | p99 of the slowest kind of call | 681, 622, 639 | 192, 173, 100 |
+| | p99 of a whole update | 1,003, 918, 926 | 334, 302, 177 |
+| | CPU per session | 6.36, 6.42, 6.44 | 6.10, 6.11, 5.60 |
+| | **p99 ÷ ordinary, target 2** | 22, 20, 21 | **7.0, 6.1, 3.6** |
+| | **CPU ÷ ordinary, target 1.25** | 1.69, 1.76, 1.80 | **1.80, 1.76, 1.68** |
+| | Largest `nestsig_child_stripes` afterwards | | 2, 2, 1 |
+| Updates, sequential calls | p99 of sessions | 676, 594, 627 | 109, 92, 104 |
+| | p99 of a whole update | 1,402, 1,266, 1,324 | 311, 271, 299 |
+| | CPU per session | 6.57, 6.63, 6.63 | 5.76, 5.48, 5.65 |
+
+**Both targets are missed.** In the best run, an update's session costs 1.18 ms at coordinators, 1.53 at groups and 2.61 at signers, against 0.43, 1.01 and 1.70 for an ordinary one.
+The service then keeps 22 to 24 of the 32 threads busy, beside the load generator, so much of the latency is probably a wait for a core. No profile was taken.
+
+The two slow runs ended with a [divided load](replica-choice.md#stripes), and the fast one did not. `2128b08d` then ran 30 s of updates on another machine, where ordinary sessions
+took 10 to 19% more CPU. Every session was signed in time, but the division was present in each of ten samples per run:
+
+| Steal time | p99 of sessions | p99 of ordinary sessions | CPU per session | Children with several stripes, over all parents |
+|---|---|---|---|---|
+| 8% | 821 | 43 | 5.79 | 8 to 18 |
+| 5% | 972 | 41 | 5.88 | 4 to 12 |
+| 1% | 317 | 29 | 6.09 | 2 to 3 |
+
+These runs do not show whether the division causes the latency or follows it, and do not separate the machine from the commit. That needs a build that never divides.
+
+**A coordinator's loss meets its target of 2 s.** Each cluster of `92ab840c` finally served 29 s of updates, in which four faults lasted 3 s each. All 347,784 sessions were signed in time, so none met a lost nonce.
+
+| Slowest session | Follower | Leader |
+|---|---|---|
+| Killed | 203, 220, 208 | 251, 251, 181 |
+| Paused | 405, 366, 336 | 584, 523, 612 |
+
+Not measured: the held rate, overload, and updates on the embedded and the PostgreSQL store.
+
 ## What users lose
 
 A device, or a group of `21bc6881`, gets no check, so its refusal loses the nonce. Only its parent has its reply. At the top level that is one coordinator:

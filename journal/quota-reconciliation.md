@@ -58,6 +58,14 @@ a label with its index takes about 170 bytes at each holder.
 `reconciliation-load` compares sessions without and with passes. It gave **no usable result** on that machine: at 500 sessions/s the p99 without passes was 65 to 564 ms, and
 with them 87 to 1,143. `21bc6881`, which has no passes, had 583 ms to over 2 s in the same scenario.
 
+The same steps at `2128b08d` ran on 32 threads without IFMA: 10 s of ordinary sessions at 4,000/s with delayed replies, beside 120,000 reservations that took 11 to 12 s to make.
+Each of the three coordinators completed one pass within the run, and every session was signed in time. Steal time was 5 to 7% in the first pair and 0% in the others.
+
+| | p99, ms | Worst second's p99, ms | Coordinators' CPU per session, ms |
+|---|---|---|---|
+| Without passes | 41, 29, 30 | 56, 35, 33 | 0.55, 0.51, 0.53 |
+| With passes | 48, 35, 34 | 56, 42, 39 | 0.88, 0.80, 0.83 |
+
 ## Rejected
 
 | Option | Why |

@@ -101,6 +101,7 @@ This is the final rule without its fifth row, and a queue still adds all replica
 | 24,000/s | Signed in time per second | 22,800, 21,800, 24,000 | 24,000, 22,100, 22,600 |
 
 - In the first two runs with updates, the saturated machine showed a queue of 100 ms, and standbys kept a third of the load. That led to the fifth row, which only unit tests cover so far.
+  [Later runs](binding-sign.md#results) with that row still had divided loads on saturated cores.
 - One replica of the pinned chain signed 12,000/s, at a p99 near 1 s. Two therefore sign 1.8 to 2 times as much, with either rule. Stripes change the
   first second, not the saturated throughput. On faster cores, in single runs of the first prototype, p99 fell from 156 to 37 at 18,000/s, and from 137 to 45 at 22,000/s.
 - Below 16,000/s a failover still meets a cold standby, and gains nothing.

@@ -53,7 +53,19 @@ PostgreSQL looks up at most 32 rows in the statement that it already runs. No st
 ## Cost
 
 One more entry per insertion, of about 50 bytes per record with a UUID, and one commit per 1,024 insertions. It is inline in RocksDB, since the deletion of a separate value would make a purge rewrite its file.
-Raft commits the first part of a split write before the others, and a batch has at most 1,022 requests so that it is rarely split. The effect on the rate was not measured.
+Raft commits the first part of a split write before the others, and a batch has at most 1,022 requests so that it is rarely split.
+
+`2128b08d`, which has many other changes too, ran alternately with `20c0f02e`: 15 s of ordinary sessions at 4,000/s on `large.toml` with delayed replies, on 32 threads without IFMA.
+Every session was signed in time. Steal time was up to 14% in the first two pairs and 0% in the third. Times are in ms, and CPU is per session. The highest rate was not measured.
+
+| Store | p99, `20c0f02e` | p99, `2128b08d` | CPU, `20c0f02e` | CPU, `2128b08d` |
+|---|---|---|---|---|
+| Embedded | 32, 34, 24 | 26, 34, 25 | 3.35, 3.45, 3.17 | 3.26, 3.44, 3.19 |
+| Replicated, with two replicas of each node | 53, 49, 30 | 43, 41, 29 | 4.16, 4.22, 3.83 | 4.02, 3.99, 3.72 |
+| PostgreSQL on the same machine, default settings | 39, 41, 27 | 41, 36, 27 | 3.35, 3.41, 3.09 | 3.42, 3.43, 3.20 |
+| The PostgreSQL server itself | | | 0.105, 0.111, 0.096 | 0.122, 0.125, 0.118 |
+
+Only that server's CPU rose clearly, by 13 to 23%, which includes the encrypted values. One embedded run of `2128b08d` had a p99.9 of 84 ms, against 28 in its pair.
 
 ## Tests
 
