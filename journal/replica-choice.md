@@ -145,3 +145,18 @@ pools, since groups pass on what they have. Raising it would gain at most 36,000
 | A stripe with only an index | A group whose own rate was above the threshold divided its stripe again. For 0.8 s, one signer replica had 85% of the simulated load. |
 | Replica `i` always prefers replica `i` | It overrides the order of `addresses` at every rate, and a group's short outage moves reservations in its whole subtree. |
 | Whole batches that alternate between stripes | Not built. It would make dividing free, but needs a pool for each replica, and holds a session with a reserved nonce until its stripe's batch. |
+
+## A division for a queue slows channel updates
+
+`ec06c64f` alternated with a build that never divides for a queue at 1,000 requests/s or more: `large.toml`, replicated, delayed replies, 120,000 channels,
+4,000 sessions/s for 40 s on 32 threads without steal time. Every session was signed.
+
+| | With the division | Without |
+|---|---|---|
+| Channel updates: p99, ms | 252, 255, 135 | 120, 93, 92 |
+| Their CPU per session, ms | 6.17, 6.18, 6.09 | 5.76, 5.56, 5.60 |
+| Divided children at the end | 2, 2, 1 | 0, 0, 0 |
+| Ordinary sessions: p99, ms | 29, 28, 26 | 28, 27, 26 |
+
+The undoing of futile divisions therefore does not catch these. The variant was not kept, because a replica that really lacks capacity at such a rate would get no help
+from its sibling. The rule still has to tell its queue from that of shared cores.
