@@ -566,3 +566,30 @@ fn rebuilt_entry_causes_one_relist_after_an_empty_page() {
         );
     }
 }
+
+#[test]
+fn group_announces_replication_while_each_child_does() {
+    let mut fixture = Fixture::start_at_depth(1, [Capabilities::SUPPORTED; 2]);
+    let link = LinkId(2);
+    fixture.deliver_event(Event::InboundOpened { link, peer_name: "parent".into() });
+    let parent_keys = vec![fixture.tree.parent_key(), nestsig_wire::ANNOUNCEMENT_REQUEST_KEY];
+    let frame = encode_frame([ParentRecord::Hello { parent_keys }]);
+    fixture.deliver_event(Event::InboundFrame { link, frame });
+    let list_announcements = |fixture: &Fixture| {
+        Vec::from_iter(fixture.sent_to_parent.iter().filter_map(|record| match record {
+            ChildRecord::Announcement(announced) => {
+                Some(announced.capabilities.contains(Capabilities::REPLICATED))
+            }
+            _ => None,
+        }))
+    };
+    let capabilities = Capabilities(Capabilities::SUPPORTED.0 | Capabilities::REPLICATED.0);
+    for peer in PEERS {
+        assert_eq!(list_announcements(&fixture), [false]);
+        let announcement = Announcement { capabilities, replica_id: [peer.0 as u8; 16] };
+        fixture.send_child_record(peer, ChildRecord::Announcement(announcement));
+    }
+    assert_eq!(list_announcements(&fixture), [false, true]);
+    fixture.deliver_event(Event::OutboundClosed { peer: PEERS[0] });
+    assert_eq!(list_announcements(&fixture), [false, true, false]);
+}

@@ -51,6 +51,8 @@ impl Capabilities {
     pub const LISTS: Self = Self(1 << 39);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
+    /// The replica's siblings can sign with the nonces that it reserves now. It announces itself again when this changes.
+    pub const REPLICATED: Self = Self(1 << 43);
     /// What this version's signers and groups announce. Promise 5 requires one set for both.
     pub const SUPPORTED: Self = Self(
         Self::REPEAT.0

@@ -190,6 +190,16 @@ impl ReplicaSet {
         replicas.any(|replica| replica.is_connected() && !replica.supports(Capabilities::BINDING))
     }
 
+    /// Returns whether a responsive replica of `child_id` reserves nonces that its siblings can sign with.
+    pub fn is_child_replicated(&self, child_id: ChildId) -> bool {
+        self.get_peers(child_id).iter().any(|peer| {
+            let replica = &self[*peer];
+            replica.supports(Capabilities::REPLICATED)
+                && replica.is_connected()
+                && !self.is_silent(*peer)
+        })
+    }
+
     fn assess_candidate(&self, peer: PeerId, nonce: &ChildNonce) -> Candidacy {
         let (replica, tag) = (&self[peer], get_issuer_tag(&nonce.id));
         let is_identified = replica.is_connected() && replica.supports(Capabilities::REPLICA_TAGS);
