@@ -29,6 +29,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [api-quotas](api-quotas.md) | What a peer can make the API hold |
 | [psbt-policy-data](psbt-policy-data.md) | Showing a large transaction to an approver |
 | [psbt-version-2](psbt-version-2.md) | Why version 2 is converted around the `bitcoin` crate |
+| [psbt-musig](psbt-musig.md) | BIP-373 and recovery paths without a change at the signers |
 | [production-environment](production-environment.md) | Revocation, expiry, logging and metrics |
 
 ## Speed

@@ -1,46 +1,125 @@
-//! A tree's key in the form that watch-only wallets import.
+//! A tree's keys as the output descriptors that wallets import.
 
-use anyhow::Result;
+use std::num::NonZeroU16;
 
-/// BIP-32's version bytes of a public key on testnet, which signet and regtest also use.
-const TPUB_VERSION: [u8; 4] = [0x04, 0x35, 0x87, 0xcf];
-/// The constants of the BIP-380 checksum.
-const INPUT_CHARSET: &str = "0123456789()[],'/*abcdefgh@:$%{}IJKLMNOPQRSTUVWXYZ&+-.;<=>?!^_|~ijklmnopqrstuvwxyzABCDEFGH`#\"\\ ";
-const CHECKSUM_CHARSET: &[u8; 32] = b"qpzry9x8gf2tvdw0s3jn54khce6mua7l";
-const GENERATOR: [u64; 5] = [0xf5dee51989, 0xa9fdca3312, 0x1bab10e32d, 0x3706b1677a, 0x644d626ffd];
+use anyhow::{Context, Result, bail, ensure};
+use miniscript::bitcoin::NetworkKind;
+use miniscript::bitcoin::bip32::Xpub;
+use miniscript::descriptor::checksum::desc_checksum;
+use miniscript::descriptor::{DescriptorPublicKey, DescriptorSecretKey, SinglePubKey, Wildcard};
+use nestsig_musig::{GroupKey, KeySelector};
 
-/// Returns `tr(XPUB/*)` with its checksum. Index `i` is channel `i` with the BIP-86 tweak.
-pub fn build_output_descriptor(extended_key: &str) -> String {
-    append_checksum(&format!("tr({extended_key}/*)"))
+/// The first step in the origin of a funding key. That key is no BIP-32 child, so the step is
+/// hardened, which keeps a wallet from deriving it. `psbt sign` reads the channel from the last step.
+const FUNDING_ORIGIN_STEP: &str = "373h";
+
+/// Selects an output descriptor. Every address of each can be spent by `psbt sign`.
+#[derive(Default)]
+pub struct DescriptorOptions<'a> {
+    /// Whether the wallet is on a test network, and needs a `tpub`.
+    pub is_test_network: bool,
+    /// Use only this channel's key. The descriptor then has no extended key of the tree.
+    pub channel: Option<u32>,
+    /// The other participant of a 2-of-2 `musig()`, as a BIP-380 key expression. Requires `channel`.
+    pub counterparty_key: Option<&'a str>,
+    /// A BIP-380 key expression that can spend an output alone, once that is this many blocks old.
+    pub recovery: Option<(&'a str, NonZeroU16)>,
 }
 
-/// Returns the form of a mainnet `xpub` that wallets on test networks accept.
-pub fn convert_to_tpub(xpub: &str) -> Result<String> {
-    let payload = bs58::decode(xpub).with_check(None).into_vec()?;
-    let payload = TPUB_VERSION.into_iter().chain(payload.into_iter().skip(TPUB_VERSION.len()));
-    Ok(bs58::encode(Vec::from_iter(payload)).with_check().into_string())
-}
-
-fn append_checksum(descriptor: &str) -> String {
-    let positions: Vec<_> =
-        descriptor.chars().filter_map(|character| INPUT_CHARSET.find(character)).collect();
-    let symbols = positions.chunks(3).flat_map(|chunk| {
-        let groups = chunk.iter().fold(0, |groups, position| groups * 3 + (position >> 5));
-        chunk.iter().map(|position| position & 31).chain([groups])
-    });
-    let checksum = 1 ^ symbols.chain([0; 8]).fold(1_u64, |state, symbol| {
-        let terms = (0..5).filter(|bit| (state >> (35 + bit)) & 1 == 1).map(|bit| GENERATOR[bit]);
-        terms.fold(((state & 0x7_ffff_ffff) << 5) ^ symbol as u64, |sum, term| sum ^ term)
-    });
-    let digits =
-        (0..8).rev().map(|index| CHECKSUM_CHARSET[(checksum >> (5 * index)) as usize & 31]);
-    format!("{descriptor}#{}", digits.map(char::from).collect::<String>())
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn checksum_matches_bip_380_example() {
-        assert_eq!(super::append_checksum("raw(deadbeef)"), "raw(deadbeef)#89f8spxm");
+/// Returns a `tr()` descriptor with its checksum.
+pub fn build_output_descriptor(tree_key: &GroupKey, options: &DescriptorOptions) -> Result<String> {
+    let network = if options.is_test_network { NetworkKind::Test } else { NetworkKind::Main };
+    let xpub = Xpub { network, ..tree_key.to_xpub().parse()? };
+    let parse_key = |name: &str, text| {
+        parse_foreign_key(text, &xpub, tree_key, options.channel).with_context(|| name.to_owned())
+    };
+    let fingerprint = xpub.fingerprint();
+    let counterparty_key =
+        options.counterparty_key.map(|text| parse_key("--counterparty-key", text)).transpose()?;
+    let mut arguments = match (options.channel, &counterparty_key) {
+        (None, None) => format!("{xpub}/*"),
+        (None, Some(_)) => bail!("--counterparty-key requires --channel"),
+        (channel @ Some(index), None) => {
+            let key = tree_key.derive_key(&KeySelector { channel, ..KeySelector::default() })?;
+            format!("[{fingerprint}/{index}]{key}")
+        }
+        (Some(index), Some(other_key)) => {
+            ensure!(
+                !miniscript::MiniscriptKey::is_x_only_key(other_key),
+                "--counterparty-key: expected 33 bytes, got an x-only key"
+            );
+            let key = tree_key.derive_funding_key(index)?;
+            format!("musig([{fingerprint}/{FUNDING_ORIGIN_STEP}/{index}]{key},{other_key})")
+        }
+    };
+    if let Some((text, delay_blocks)) = options.recovery {
+        let key = parse_key("--recovery-key", text)?;
+        let path_counts = [Some(&key), counterparty_key.as_ref()]
+            .map(|key| key.map_or(1, |key| key.full_derivation_paths().len()));
+        ensure!(
+            path_counts.contains(&1) || path_counts[0] == path_counts[1],
+            "--recovery-key and --counterparty-key: expected equally many paths in <..;..>, got {path_counts:?}"
+        );
+        arguments += &format!(",and_v(v:pk({key}),older({delay_blocks}))");
     }
+    let descriptor = format!("tr({arguments})");
+    Ok(format!("{descriptor}#{}", desc_checksum(&descriptor)?))
+}
+
+/// Parses a key expression from which a watch-only wallet can derive, and which is not the tree's.
+/// No error quotes `text`, which may be a secret.
+fn parse_foreign_key(
+    text: &str,
+    tree_xpub: &Xpub,
+    tree_key: &GroupKey,
+    channel: Option<u32>,
+) -> Result<DescriptorPublicKey> {
+    let text = text.trim();
+    ensure!(
+        text.parse::<DescriptorSecretKey>().is_err(),
+        "expected a public key, got a secret key"
+    );
+    let key = text.parse::<DescriptorPublicKey>().context("expected a BIP-380 key expression")?;
+    let (xpub, wildcard) = match &key {
+        DescriptorPublicKey::XPub(key) => (key.xkey, key.wildcard),
+        DescriptorPublicKey::MultiXPub(key) => (key.xkey, key.wildcard),
+        DescriptorPublicKey::Single(single) => {
+            let x_only_key = match single.key {
+                SinglePubKey::XOnly(key) => key,
+                SinglePubKey::FullKey(key) if key.compressed => key.into(),
+                SinglePubKey::FullKey(_) => bail!("expected a compressed key, got 65 bytes"),
+            };
+            check_foreign_key(&x_only_key.serialize(), tree_key, channel)?;
+            return Ok(key);
+        }
+    };
+    check_foreign_key(&xpub.to_x_only_pub().serialize(), tree_key, channel)?;
+    let (expected, actual) = (tree_xpub.network, xpub.network);
+    ensure!(
+        expected == actual,
+        "expected a key for the --network kind {expected:?}, got {actual:?}"
+    );
+    ensure!(
+        !key.has_hardened_step() && wildcard != Wildcard::Hardened,
+        "expected no hardened step after the extended public key"
+    );
+    Ok(key)
+}
+
+/// The tree signs neither a script path nor both parts of a `musig()`.
+fn check_foreign_key(
+    x_only_key: &[u8; 32],
+    tree_key: &GroupKey,
+    channel: Option<u32>,
+) -> Result<()> {
+    let mut own_keys = vec![tree_key.key()];
+    if let Some(index) = channel {
+        own_keys.push(tree_key.derive_key(&KeySelector { channel, ..KeySelector::default() })?);
+        own_keys.push(tree_key.derive_funding_key(index)?);
+    }
+    ensure!(
+        own_keys.iter().all(|key| key.to_x_only_bytes() != *x_only_key),
+        "expected another owner's key, got a key of this tree"
+    );
+    Ok(())
 }

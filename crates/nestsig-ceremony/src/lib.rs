@@ -30,7 +30,7 @@ pub use check::{CheckReport, check_file};
 pub use descriptor::{Descriptor, WitnessDescriptor};
 pub use directory::{NodeDirectory, file_names};
 pub use enroll::{EnrollmentOptions, Review};
-pub use export::{build_output_descriptor, convert_to_tpub};
+pub use export::{DescriptorOptions, build_output_descriptor};
 pub use invitation::Invitation;
 use nestsig_host::settings::load_credentials;
 use nestsig_host::verify_enrollments;

@@ -12,4 +12,4 @@
 
 **Cost** A proxy rule that matches `nestsig.internal` needs the real host.
 
-**Tests** `channel_sends_target_address_as_authority` in `nestsig-tls` reads the header at an HTTP/2 server. The script needs nginx, and was not run again.
+**Tests** `channel_sends_target_address_as_authority` in `nestsig-tls` reads the header at an HTTP/2 server. The script passes through nginx 1.22.1.

@@ -19,7 +19,11 @@ const OTHER_KEY: &str = "79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815
 /// Returns a wallet with one output on each of the first `output_count` channels.
 fn create_wallet(cluster: &Cluster, descriptor: &str, output_count: usize) -> Wallet {
     let top_node = cluster.file().trees.as_ref().unwrap().get_top_node("main").unwrap();
-    let parameters = Wallet::create_single(descriptor.replace("XPUB", &top_node.to_xpub()));
+    create_funded_wallet(descriptor.replace("XPUB", &top_node.to_xpub()), output_count)
+}
+
+pub(crate) fn create_funded_wallet(descriptor: String, output_count: usize) -> Wallet {
+    let parameters = Wallet::create_single(descriptor);
     let mut wallet = parameters.network(Network::Bitcoin).create_wallet_no_persist().unwrap();
     let outputs = (0..output_count).map(|_| TxOut {
         value: Amount::from_sat(INPUT_SAT),
@@ -36,14 +40,14 @@ fn create_wallet(cluster: &Cluster, descriptor: &str, output_count: usize) -> Wa
     wallet
 }
 
-fn build_sweep(wallet: &mut Wallet, fee_sat: u64) -> Psbt {
+pub(crate) fn build_sweep(wallet: &mut Wallet, fee_sat: u64) -> Psbt {
     let mut builder = wallet.build_tx();
     let recipient = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
     builder.drain_wallet().drain_to(recipient).fee_absolute(Amount::from_sat(fee_sat));
     builder.finish().unwrap()
 }
 
-async fn sign_file(
+pub(crate) async fn sign_file(
     cluster: &Cluster,
     contents: impl AsRef<[u8]>,
     options: &str,
@@ -54,7 +58,7 @@ async fn sign_file(
     cluster.run_cli(&command.split_whitespace().collect::<Vec<_>>()).await
 }
 
-async fn assert_refused(cluster: &Cluster, psbt: &Psbt, expected_text: &str) {
+pub(crate) async fn assert_refused(cluster: &Cluster, psbt: &Psbt, expected_text: &str) {
     let error = sign_file(cluster, psbt.serialize(), "").await.unwrap_err();
     assert!(format!("{error:#}").contains(expected_text), "{error:#}");
 }
@@ -69,7 +73,7 @@ async fn sign_and_extract(
     consensus::encode::deserialize_hex(output["transaction"].as_str().unwrap()).unwrap()
 }
 
-fn count_valid_inputs(unsigned: &Psbt, transaction: &Transaction) -> usize {
+pub(crate) fn count_valid_inputs(unsigned: &Psbt, transaction: &Transaction) -> usize {
     let outputs: Vec<_> = unsigned.iter_funding_utxos().map(Result::unwrap).collect();
     // Without the spent outputs, the library skips Taproot rules and accepts any witness.
     let utxos = outputs.iter().map(|output| bitcoinconsensus::Utxo {
@@ -167,16 +171,17 @@ async fn unusual_inputs_are_skipped_or_need_an_option() {
     psbt.inputs[0] = Default::default();
     assert_refused(&cluster, &psbt, "input 0: expected a witness_utxo").await;
     let foreign = build_sweep(&mut create_wallet(&cluster, "tr(XPUB/5/*)", 2), 500);
-    assert_refused(&cluster, &foreign, "can spend none of the inputs").await;
-    let mut musig = foreign.clone();
-    let key = bitcoin::psbt::raw::Key { type_value: 0x1a, key: vec![2; 33] };
-    musig.inputs[1].unknown.insert(key, vec![2; 66]);
-    for (psbt, expected) in [(foreign, "of the channels [7]"), (musig, "input 1 has a musig() key")]
-    {
-        let error = sign_file(&cluster, psbt.serialize(), "--channel 7").await.unwrap_err();
-        let message = format!("{error:#}");
-        assert!(message.contains(expected) && !message.contains("or --channel"), "{message}");
-    }
+    assert_refused(&cluster, &foreign, "input 0: XPUB/5/").await;
+    let script = format!("tr({OTHER_KEY},pk(XPUB/*))");
+    let script_path = build_sweep(&mut create_wallet(&cluster, &script, 1), 500);
+    assert_refused(&cluster, &script_path, "input 0: a key of the tree in a script path").await;
+    let unrelated = build_sweep(&mut create_wallet(&cluster, &format!("tr({OTHER_KEY})"), 1), 500);
+    let error = sign_file(&cluster, unrelated.serialize(), "--channel 7").await.unwrap_err();
+    let message = format!("{error:#}");
+    assert!(
+        message.contains("of the channels [7]") && !message.contains("or --channel"),
+        "{message}"
+    );
 }
 
 #[tokio::test]

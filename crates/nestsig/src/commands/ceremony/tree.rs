@@ -1,9 +1,10 @@
 //! `nestsig tree`.
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
-use anyhow::Result;
-use nestsig_ceremony::{Invitation, NodeDirectory, build_output_descriptor, convert_to_tpub};
+use anyhow::{Result, bail, ensure};
+use nestsig_ceremony::{DescriptorOptions, Invitation, NodeDirectory, build_output_descriptor};
 use nestsig_config::{Name, files};
 
 use super::options::read_descriptors;
@@ -26,18 +27,33 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Print the key of the tree in an invitation.
-    Export {
-        /// An invitation to the tree, from any level.
-        #[arg(long, value_name = "FILE")]
-        invitation: PathBuf,
-        /// The encoding.
-        #[arg(long, default_value = "key")]
-        format: ExportFormat,
-        /// The wallet's network. Test networks need a tpub.
-        #[arg(long, default_value = "mainnet")]
-        network: Network,
-    },
+    /// Print the key of the tree in an invitation, or an output descriptor for a wallet.
+    Export(ExportArguments),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ExportArguments {
+    /// An invitation to the tree, from any level.
+    #[arg(long, value_name = "FILE")]
+    invitation: PathBuf,
+    /// The encoding [default: descriptor with --channel or --recovery-key, and otherwise key]
+    #[arg(long)]
+    format: Option<ExportFormat>,
+    /// The wallet's network. Test networks need a tpub.
+    #[arg(long, default_value = "mainnet")]
+    network: Network,
+    /// Use only this channel's key, so that the descriptor has no extended key of the tree.
+    #[arg(long, value_name = "INDEX")]
+    channel: Option<u32>,
+    /// Share the funds with this key in a 2-of-2 musig(): 33 bytes in hex, or for example XPUB/<0;1>/*.
+    #[arg(long, value_name = "KEY", requires = "channel")]
+    counterparty_key: Option<String>,
+    /// Let this key spend an output alone after --recovery-delay: hex, or for example XPUB/0/*.
+    #[arg(long, value_name = "KEY", requires = "recovery_delay")]
+    recovery_key: Option<String>,
+    /// The age of an output from which --recovery-key can spend it, from 1 to 65535.
+    #[arg(long, value_name = "BLOCKS", requires = "recovery_key")]
+    recovery_delay: Option<NonZeroU16>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -69,26 +85,39 @@ pub(crate) fn run(command: Command) -> Result<()> {
             warnings.iter().for_each(print_warning);
             print_line(invitation.compute_tree_key()?.key())
         }
-        Command::Export { invitation, format, network } => {
-            let tree_key = files::read_toml::<Invitation>(&invitation)?.compute_tree_key()?;
-            let xpub = tree_key.to_xpub();
-            let extended_key =
-                if network == Network::Mainnet { xpub } else { convert_to_tpub(&xpub)? };
-            if matches!(format, ExportFormat::Descriptor) {
+        Command::Export(arguments) => export_tree(&arguments),
+    }
+}
+
+fn export_tree(arguments: &ExportArguments) -> Result<()> {
+    let tree_key = files::read_toml::<Invitation>(&arguments.invitation)?.compute_tree_key()?;
+    let options = DescriptorOptions {
+        is_test_network: arguments.network != Network::Mainnet,
+        channel: arguments.channel,
+        counterparty_key: arguments.counterparty_key.as_deref(),
+        recovery: arguments.recovery_key.as_deref().zip(arguments.recovery_delay),
+    };
+    let needs_descriptor = options.channel.is_some() || options.recovery.is_some();
+    let default_format =
+        if needs_descriptor { ExportFormat::Descriptor } else { ExportFormat::Key };
+    match arguments.format.unwrap_or(default_format) {
+        ExportFormat::Key => {
+            ensure!(!needs_descriptor, "--channel and --recovery-key require --format descriptor");
+            print_line(tree_key.key())
+        }
+        ExportFormat::Xpub => bail!(
+            "--format xpub: wallets derive XPUB/0/i from a bare xpub, and the tree cannot spend \
+             those addresses; use --format descriptor"
+        ),
+        ExportFormat::Descriptor => {
+            let descriptor = build_output_descriptor(&tree_key, &options)?;
+            if options.channel.is_none() {
                 print_warning(
-                    "the tree signs only for XPUB/i. Funds at XPUB/0/i or XPUB/1/i, which some \
-                     wallets derive, are unspendable. Before you fund an address, compare its key \
-                     with `nestsig key --channel i --taproot bip86`",
+                    "import the whole descriptor: the tree signs for XPUB/i, but not for XPUB/0/i. \
+                     For a wallet that ignores a descriptor's path, export single keys with --channel",
                 );
             }
-            match format {
-                ExportFormat::Key => print_line(tree_key.key()),
-                ExportFormat::Xpub => anyhow::bail!(
-                    "--format xpub: wallets derive XPUB/0/i from a bare xpub, and the tree cannot spend \
-                     those addresses; use --format descriptor"
-                ),
-                ExportFormat::Descriptor => print_line(build_output_descriptor(&extended_key)),
-            }
+            print_line(descriptor)
         }
     }
 }

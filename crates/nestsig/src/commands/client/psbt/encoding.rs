@@ -120,6 +120,7 @@ impl VersionedPsbt {
             let amount = output.value.to_sat().cast_signed();
             ensure!(amount >= 0, "output {index}: expected an amount of at least 0, got {amount}");
         }
+        super::musig::fields::check_fields(&psbt)?;
         let original_inputs = psbt.inputs.iter().cloned().zip(inputs).collect();
         Ok(Self { psbt, is_version_2, original_inputs, output_maps })
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use nestsig_client::{Client, Error, ErrorCode, Request, Response, Session, SignRequest};
+use nestsig_client::{Client, Error, ErrorCode, Request, Response, Session};
 use nestsig_wire::report::Reason;
 
 use crate::commands::client::SessionContext;
@@ -17,7 +17,7 @@ const MAX_FAILED_ROUND_COUNT: u32 = 5;
 /// repeated under a new ID.
 pub(super) async fn run_sessions(
     client: &Client,
-    requests: &mut [(usize, SignRequest)],
+    requests: &mut [(usize, Request)],
     generate_id: impl Fn() -> String,
 ) -> Result<Vec<Session>> {
     let mut sessions = vec![None; requests.len()];
@@ -26,7 +26,7 @@ pub(super) async fn run_sessions(
         let pending =
             requests.iter_mut().zip(&mut sessions).filter(|(_, session)| session.is_none());
         let round = Vec::from_iter(pending.take(round_size));
-        let calls = round.iter().map(|((_, request), _)| Request::Sign(request.clone()));
+        let calls = round.iter().map(|((_, request), _)| request.clone());
         let results = client.execute_calls(calls.collect()).await;
         let signed_count = results.iter().flatten().count();
         let is_limited = signed_count < round.len();
@@ -39,12 +39,12 @@ pub(super) async fn run_sessions(
                     if is_over_limit(&error) && failed_round_count < MAX_FAILED_ROUND_COUNT =>
                 {
                     if error.code() == ErrorCode::Failed {
-                        request.session_id = generate_id();
+                        *get_session_id(request) = generate_id();
                     }
                 }
                 Err(error) => {
                     return Err(error)
-                        .context(SessionContext(request.session_id.clone()))
+                        .context(SessionContext(get_session_id(request).clone()))
                         .with_context(|| format!("input {index}"));
                 }
             }
@@ -55,6 +55,15 @@ pub(super) async fn run_sessions(
         }
     }
     Ok(sessions.into_iter().flatten().collect())
+}
+
+/// `request` must start a session.
+pub(super) fn get_session_id(request: &mut Request) -> &mut String {
+    match request {
+        Request::Sign(request) => &mut request.session_id,
+        Request::SignWithCounterparty(request) => &mut request.session_id,
+        _ => unreachable!("expected a signing request"),
+    }
 }
 
 /// Returns the size of the round after one that completed `signed_count` sessions. It grows again,

@@ -94,7 +94,7 @@ fn ambiguous_version_2_fields_are_refused() {
 #[test]
 fn exactly_the_invalid_vectors_are_refused() {
     let directory = Path::new(option_env!("NESTSIG_VECTORS_DIR").unwrap_or_default());
-    for (name, expected_count) in [("bip174", 34), ("bip370", 48), ("bip371", 17)] {
+    for (name, expected_count) in [("bip174", 34), ("bip370", 48), ("bip371", 17), ("bip373", 24)] {
         let text = std::fs::read_to_string(directory.join(format!("psbt/{name}.json"))).unwrap();
         let vectors: Vec<serde_json::Value> = serde_json::from_str(&text).unwrap();
         assert_eq!(vectors.len(), expected_count);
