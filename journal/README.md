@@ -30,6 +30,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [psbt-policy-data](psbt-policy-data.md) | Showing a large transaction to an approver |
 | [psbt-version-2](psbt-version-2.md) | Why version 2 is converted around the `bitcoin` crate |
 | [psbt-musig](psbt-musig.md) | BIP-373 and recovery paths without a change at the signers |
+| [backup-shares](backup-shares.md) | A signer's backup that no single holder can open |
 | [production-environment](production-environment.md) | Revocation, expiry, logging and metrics |
 
 ## Speed

@@ -4,14 +4,19 @@
 //! No nonce is ever on disk, so restoring an old backup, or one backup twice, is safe.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
-use nestsig_config::{Address, FormatVersion, KeyProtection, SecretBytes, SignerConfig, files};
+use anyhow::{Context, Result, bail, ensure};
+use nestsig_config::{
+    Address, FormatVersion, KeyProtection, SecretBytes, SignerConfig, decrypt_secret, files,
+};
 use nestsig_host::owner::OwnerRequest::{Cordon, Freeze};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::backup_shares::{
+    RECIPIENT_FILE, ShareThreshold, combine_shares, read_recipient, write_shares,
+};
 use crate::edit::encode_item;
 use crate::{Descriptor, NodeDirectory, WitnessDescriptor, file_names};
 
@@ -48,6 +53,70 @@ impl Backup {
     }
 }
 
+/// How a new backup is encrypted.
+pub enum BackupEncryption {
+    /// With the passphrase in this file.
+    PassphraseFile(PathBuf),
+    /// To a new key, whose shares are written to this directory. It must be absent or empty.
+    NewShares(ShareThreshold, PathBuf),
+    /// To the key of earlier shares, whose public recipient is in this file.
+    RecipientFile(PathBuf),
+}
+
+impl BackupEncryption {
+    fn create_encrypted_file(&self, path: &Path, plaintext: &[u8]) -> Result<()> {
+        let encrypt = |recipient_path: &Path| {
+            anyhow::Ok(age::encrypt(&read_recipient(recipient_path)?, plaintext)?)
+        };
+        let ciphertext = match self {
+            Self::PassphraseFile(passphrase_path) => {
+                let protection = KeyProtection::PassphraseFile(passphrase_path.clone());
+                return Ok(protection.create_encrypted_file(path, plaintext)?);
+            }
+            Self::RecipientFile(recipient_path) => encrypt(recipient_path)?,
+            Self::NewShares(threshold, directory) => {
+                files::check_file_path(path)?;
+                ensure!(!path.exists(), "{} exists", path.display());
+                // The shares are durable before the backup is, so no backup exists without them.
+                NodeDirectory::new(directory).create_atomically(|staging| {
+                    let share_paths = write_shares(staging.path(), *threshold)?;
+                    let ciphertext = encrypt(&staging.join(RECIPIENT_FILE))?;
+                    let decrypted = decrypt_secret(&combine_shares(&share_paths)?, &ciphertext)?;
+                    ensure!(*decrypted == plaintext, "the new shares do not open the backup");
+                    Ok(ciphertext)
+                })?
+            }
+        };
+        Ok(files::create_secret_file(path, ciphertext)?)
+    }
+}
+
+/// What opens a backup.
+pub enum BackupSecret {
+    /// The passphrase in this file.
+    PassphraseFile(PathBuf),
+    /// The shares in these files.
+    ShareFiles(Vec<PathBuf>),
+}
+
+impl BackupSecret {
+    fn read_encrypted_file(&self, path: &Path) -> Result<Zeroizing<Vec<u8>>> {
+        match self {
+            Self::PassphraseFile(passphrase_path) => {
+                Ok(KeyProtection::PassphraseFile(passphrase_path.clone())
+                    .read_encrypted_file(path)?)
+            }
+            Self::ShareFiles(share_paths) => {
+                let identity = combine_shares(share_paths)?;
+                let ciphertext = std::fs::read(path).with_context(|| path.display().to_string())?;
+                decrypt_secret(&identity, &ciphertext).with_context(|| {
+                    format!("{}: cannot decrypt with these shares", path.display())
+                })
+            }
+        }
+    }
+}
+
 /// What differs between a restored signer and the original.
 pub struct RestoreOptions {
     /// The secret that protects the restored key.
@@ -68,11 +137,7 @@ pub struct RestoreOptions {
 
 impl NodeDirectory {
     /// Writes this signer's backup to `backup_path`, which must not exist.
-    pub fn create_backup(
-        &self,
-        backup_path: &Path,
-        backup_protection: &KeyProtection,
-    ) -> Result<()> {
+    pub fn create_backup(&self, backup_path: &Path, encryption: &BackupEncryption) -> Result<()> {
         let _lock = self.lock_directory()?;
         let config_path = self.join(file_names::CONFIG);
         let config = SignerConfig::load(&config_path)?;
@@ -90,21 +155,18 @@ impl NodeDirectory {
             is_cordoned: Cordon.get_marker(&config_path).is_set(),
         };
         let plaintext = Zeroizing::new(serde_json::to_vec(&backup)?);
-        Ok(backup_protection.create_encrypted_file(backup_path, &plaintext)?)
+        encryption.create_encrypted_file(backup_path, &plaintext)
     }
 
     /// Creates this directory from a signer's backup. Returns warnings.
     pub fn restore_backup(
         &self,
         backup_path: &Path,
-        backup_protection: &KeyProtection,
+        secret: &BackupSecret,
         options: &RestoreOptions,
     ) -> Result<Vec<String>> {
-        let backup: Backup =
-            serde_json::from_slice(&backup_protection.read_encrypted_file(backup_path)?)
-                .with_context(|| {
-                    format!("{}: expected a signer's backup", backup_path.display())
-                })?;
+        let backup: Backup = serde_json::from_slice(&secret.read_encrypted_file(backup_path)?)
+            .with_context(|| format!("{}: expected a signer's backup", backup_path.display()))?;
         self.create_atomically(|directory| {
             directory.get_key_file(&options.protection).write_secret_key(&backup.secret_key)?;
             let mut warnings = Vec::from_iter(backup.describe_other_specification());

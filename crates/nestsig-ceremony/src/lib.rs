@@ -6,6 +6,7 @@
 
 mod authority;
 mod backup;
+mod backup_shares;
 mod certificate;
 mod check;
 mod checklist;
@@ -24,7 +25,8 @@ mod tree;
 mod upgrade;
 
 pub use authority::CertificateAuthority;
-pub use backup::RestoreOptions;
+pub use backup::{BackupEncryption, BackupSecret, RestoreOptions};
+pub use backup_shares::{RECIPIENT_FILE, ShareThreshold};
 pub use certificate::NewCertificate;
 pub use check::{CheckReport, check_file};
 pub use descriptor::{Descriptor, WitnessDescriptor};

@@ -73,14 +73,14 @@ impl KeyProtection {
                 let decrypt_with = |passphrase| {
                     let mut identity = age::scrypt::Identity::new(passphrase);
                     identity.set_max_work_factor(MAX_SCRYPT_LOG_N);
-                    decrypt(&identity, &ciphertext)
+                    decrypt_secret(&identity, &ciphertext)
                 };
                 let (normalized, others) = list_passphrase_forms(&read_passphrase(secret_path)?);
                 decrypt_with(normalized).or_else(|error| {
                     others.into_iter().find_map(|other| decrypt_with(other).ok()).ok_or(error)
                 })
             }
-            Self::IdentityFile(_) => decrypt(&read_identity(secret_path)?, &ciphertext),
+            Self::IdentityFile(_) => decrypt_secret(&read_identity(secret_path)?, &ciphertext),
         };
         plaintext
             .map_err(|error| format!("cannot decrypt with {}: {error}", secret_path.display()))
@@ -115,8 +115,8 @@ impl KeyFile {
     }
 }
 
-/// Unlike `age::decrypt`, this never grows its buffer, which would leave a copy in freed memory.
-fn decrypt(
+/// Decrypts an age file. Unlike `age::decrypt`, this never grows its buffer, which would leave a copy in freed memory.
+pub fn decrypt_secret(
     identity: &dyn age::Identity,
     ciphertext: &[u8],
 ) -> Result<Zeroizing<Vec<u8>>, age::DecryptError> {
@@ -214,6 +214,6 @@ mod tests {
         protection.create_encrypted_file(&new_path, b"new").unwrap();
         let mut identity = age::scrypt::Identity::new("words".into());
         identity.set_max_work_factor(SCRYPT_LOG_N);
-        assert_eq!(*decrypt(&identity, &std::fs::read(new_path).unwrap()).unwrap(), b"new");
+        assert_eq!(*decrypt_secret(&identity, &std::fs::read(new_path).unwrap()).unwrap(), b"new");
     }
 }

@@ -18,7 +18,7 @@ pub use enrollment::{
 };
 pub use error::{Error, Result};
 pub use fields::ConfigFields;
-pub use key_file::{KeyFile, KeyProtection, SecretBytes, read_identity};
+pub use key_file::{KeyFile, KeyProtection, SecretBytes, decrypt_secret, read_identity};
 pub use roles::*;
 pub use topology::Topology;
 pub use values::{Address, FormatVersion, HexBytes, Name};

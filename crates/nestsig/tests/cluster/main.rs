@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "test support code panics on failure")]
 
 mod approver;
+mod backup_shares;
 #[cfg(feature = "fault-injection")]
 mod captured_traffic;
 mod ceremony;
