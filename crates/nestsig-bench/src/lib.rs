@@ -43,6 +43,8 @@ use crate::workload::Workload;
 
 /// The transports without batching, and a counterparty that signs, need more than one core.
 const MAX_THREAD_COUNT: usize = 4;
+/// A streamed session takes 5 to 12 µs. Below this rate, further threads would only add wake-ups.
+const MAX_SINGLE_THREAD_RATE: f64 = 30_000.0;
 /// The number of concurrent calls before and after the run.
 const SETUP_CONCURRENCY: usize = 1024;
 
@@ -53,11 +55,10 @@ pub fn run_benchmark(cluster: &ClusterFile, mut options: Options) -> Result<Repo
         .transpose()?;
     let peer_signer_count = options.peer_signers.map_or(cluster.signer_keys.len(), usize::from);
     let mut peer = peer::PeerSamples::new(peer_signer_count);
-    let thread_count = if options.transport == TransportKind::Grpc && !options.channel_updates {
-        1
-    } else {
-        MAX_THREAD_COUNT
-    };
+    let needs_one_thread = options.transport == TransportKind::Grpc
+        && !options.channel_updates
+        && options.rate <= MAX_SINGLE_THREAD_RATE;
+    let thread_count = if needs_one_thread { 1 } else { MAX_THREAD_COUNT };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
         .enable_all()

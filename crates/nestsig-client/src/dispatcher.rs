@@ -2,12 +2,14 @@
 //!
 //! Events only update state. One step, [`Router::reconcile_call`], decides every repeat: a call
 //! that has no copy on a responsive coordinator, or a session that has used half of its time, goes
-//! to the best coordinator whose backoff has passed. See `journal/client-reconciliation.md`.
+//! to the best coordinator whose backoff has passed. A tick visits only the calls that the
+//! [`Schedule`] lists. See `journal/client-reconciliation.md`.
 //!
 //! Invariant: a caller gets an error other than `outcome_unknown` only if no copy of its call can
 //! still take effect. See [`is_final_error`].
 
 mod coordinators;
+mod schedule;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use nestsig_proto::limits::{DEFAULT_TIMEOUT_MS, DEFAULT_WAIT_MS, MIN_TIMEOUT_MS}
 use nestsig_proto::v1::{Call, Reply, ReplyBatch};
 
 use self::coordinators::{Coordinators, Mask};
+use self::schedule::{Exclusions, Schedule, Wakeup};
 use crate::verification::{Expectation, create_invalid_reply_error};
 use crate::{ClientOptions, Error, ErrorCode, Request, Response};
 
@@ -66,9 +69,26 @@ struct PendingCall {
     was_held: bool,
     /// Set once a coordinator may have started the call. Only a final error then replaces it.
     unknown_outcome: Option<Box<Error>>,
+    /// Its entry in the schedule.
+    wakeup: Option<Wakeup>,
 }
 
 impl PendingCall {
+    /// Returns the last time at which a copy may be sent. The first one may use the grace period, or
+    /// the shortest timeout could never be held.
+    fn get_send_deadline(&self) -> Instant {
+        let min_remaining_ms = if self.was_sent { MIN_TIMEOUT_MS } else { 1 };
+        self.deadline - Duration::from_millis(min_remaining_ms.into())
+    }
+
+    fn get_exclusions(&self) -> Exclusions {
+        let always = match self.submission.route {
+            Route::Any | Route::Turn(_) => self.sent_to,
+            Route::Only(index) => self.sent_to | !(1 << index),
+        };
+        Exclusions { always, while_unavailable: self.rejected_by }
+    }
+
     fn fail(self, create_error: impl FnOnce() -> Error) {
         (self.submission.callback)(Err(self
             .unknown_outcome
@@ -89,45 +109,74 @@ struct Router {
     repeat_budget: u64,
     /// How many turns an `outcome_unknown` has ended early.
     skipped_turn_count: usize,
+    schedule: Schedule,
+    #[cfg(test)]
+    reconciliation_count: usize,
 }
 
 impl Router {
     fn reconcile_call(&mut self, tag: u64, call: &mut PendingCall, now: Instant) -> Decision {
-        let remaining = call.deadline.saturating_duration_since(now);
-        let remaining_ms = u32::try_from(remaining.as_millis()).unwrap_or(u32::MAX);
-        // The first copy may use the grace period, or the shortest timeout could never be held.
-        let min_remaining_ms = if call.was_sent { MIN_TIMEOUT_MS } else { 1 };
-        if remaining_ms < min_remaining_ms || self.coordinators.is_client_refused() {
-            let expects_reply = call.sent_to != 0 && now < call.deadline + DEADLINE_GRACE;
-            return if expects_reply { Decision::Keep } else { Decision::Fail };
+        #[cfg(test)]
+        {
+            self.reconciliation_count += 1;
         }
-        let copy_count = (call.sent_to & self.coordinators.get_responsive_mask()).count_ones();
-        let is_overdue = call.overdue_at.is_some_and(|overdue_at| overdue_at <= now);
-        if copy_count < 1 + u32::from(is_overdue)
-            && self.repeat_budget > 0
+        if now > call.get_send_deadline() || self.coordinators.is_client_refused() {
+            if call.sent_to == 0 || now >= call.deadline + DEADLINE_GRACE {
+                return Decision::Fail;
+            }
+        } else if self.repeat_budget > 0
+            && self.lacks_copy(call, now)
             && let Some(index) = self.select_coordinator(call)
             && !self.coordinators.is_backing_off(index)
         {
             self.repeat_budget -= 1;
+            let remaining = call.deadline - now;
+            let remaining_ms = u32::try_from(remaining.as_millis()).unwrap_or(u32::MAX);
             call.overdue_at = call.overdue_at.map(|_| now + remaining / 2);
             set_timeout(&mut call.submission.request, remaining_ms.max(MIN_TIMEOUT_MS));
             self.send_call(index, tag, call);
         }
+        self.schedule_call(tag, call, now);
         Decision::Keep
+    }
+
+    fn lacks_copy(&self, call: &PendingCall, now: Instant) -> bool {
+        let copy_count = (call.sent_to & self.coordinators.get_responsive_mask()).count_ones();
+        let is_overdue = call.overdue_at.is_some_and(|overdue_at| overdue_at <= now);
+        copy_count < 1 + u32::from(is_overdue)
+    }
+
+    /// Records when [`Self::reconcile_call`] can next change `call`.
+    fn schedule_call(&mut self, tag: u64, call: &mut PendingCall, now: Instant) {
+        let send_deadline = call.get_send_deadline();
+        let wakeup = if now > send_deadline && call.sent_to != 0 {
+            Wakeup { due_at: call.deadline + DEADLINE_GRACE, repeat: None }
+        } else {
+            let overdue_at = call.overdue_at.filter(|overdue_at| *overdue_at > now);
+            let due_at = overdue_at.map_or(send_deadline, |time| time.min(send_deadline));
+            Wakeup { due_at, repeat: self.lacks_copy(call, now).then(|| call.get_exclusions()) }
+        };
+        self.schedule.replace_wakeup(tag, call.wakeup.replace(wakeup), Some(wakeup));
+    }
+
+    fn list_due_tags(&mut self, now: Instant) -> Vec<u64> {
+        let can_repeat = |exclusions| {
+            let index = self.coordinators.select_allowed(exclusions, None);
+            index.is_some_and(|index| !self.coordinators.is_backing_off(index))
+        };
+        self.schedule.list_due_tags(now, self.repeat_budget as usize, can_repeat)
     }
 
     fn select_coordinator(&self, call: &PendingCall) -> Option<usize> {
         // These answers are one coordinator's view, so successive calls should reach the same one.
         let is_sticky =
             matches!(call.submission.request, Request::GetNonceEpoch(_) | Request::GetStatus(_));
-        let (turn, excluded) = match call.submission.route {
-            Route::Any => ((!is_sticky).then_some(call.turn), call.sent_to),
-            Route::Turn(turn) => (Some(turn), call.sent_to),
-            Route::Only(index) => (None, call.sent_to | !(1 << index)),
+        let turn = match call.submission.route {
+            Route::Any => (!is_sticky).then_some(call.turn),
+            Route::Turn(turn) => Some(turn),
+            Route::Only(_) => None,
         };
-        // Any call may be a repeat, which only reads its record.
-        let select_reader = || self.coordinators.select_reader(excluded | call.rejected_by);
-        self.coordinators.select_best(excluded, turn).or_else(select_reader)
+        self.coordinators.select_allowed(call.get_exclusions(), turn)
     }
 
     fn get_turn(&self, tag: u64) -> usize {
@@ -160,7 +209,14 @@ pub(crate) struct Dispatcher {
 impl Dispatcher {
     pub(crate) fn new(coordinator_count: usize, options: &ClientOptions, seed: u64) -> Self {
         let coordinators = Coordinators::new(coordinator_count, options.silence_timeout, seed);
-        let router = Router { coordinators, repeat_budget: TURN_LENGTH, skipped_turn_count: 0 };
+        let router = Router {
+            coordinators,
+            repeat_budget: TURN_LENGTH,
+            skipped_turn_count: 0,
+            schedule: Schedule::default(),
+            #[cfg(test)]
+            reconciliation_count: 0,
+        };
         Self { router, calls: BTreeMap::new(), next_tag: 0, first_tag_of_tick: 0 }
     }
 
@@ -187,20 +243,22 @@ impl Dispatcher {
             rejected_by: 0,
             was_held: self.router.coordinators.get_available_mask() == 0,
             unknown_outcome: None,
+            wakeup: None,
         };
         if let Some(index) = self.router.select_coordinator(&call) {
             self.router.send_call(index, tag, &mut call);
         }
+        self.router.schedule_call(tag, &mut call, now);
         self.calls.insert(tag, call);
     }
 
     /// Handles a batch from the coordinator at `index`. The first one marks it as connected.
     pub(crate) fn handle_batch(&mut self, index: usize, batch: ReplyBatch, now: Instant) {
-        let previous_mask = self.router.coordinators.get_available_mask();
+        let previous_health = self.router.coordinators.get_health();
         self.router.coordinators.record_batch(index, &batch);
         batch.replies.into_iter().for_each(|reply| self.handle_reply(index, reply, now));
-        if self.router.coordinators.get_available_mask() != previous_mask {
-            self.reconcile_calls(now);
+        if self.router.coordinators.get_health() != previous_health {
+            self.reconcile_all_calls(now);
         }
     }
 
@@ -225,7 +283,7 @@ impl Dispatcher {
             });
         }
         self.router.coordinators.record_disconnection(index, error);
-        self.reconcile_calls(now);
+        self.reconcile_all_calls(now);
     }
 
     /// The budget exceeds the rate of new calls by one turn. A backlog therefore drains faster than
@@ -234,8 +292,15 @@ impl Dispatcher {
         let submitted_count = self.next_tag - self.first_tag_of_tick;
         self.first_tag_of_tick = self.next_tag;
         self.router.repeat_budget = submitted_count + TURN_LENGTH;
+        let previous_health = self.router.coordinators.get_health();
         self.router.coordinators.handle_tick(now);
-        self.reconcile_calls(now);
+        if self.router.coordinators.get_health() != previous_health
+            || self.router.coordinators.is_client_refused()
+        {
+            return self.reconcile_all_calls(now);
+        }
+        let tags = self.router.list_due_tags(now);
+        self.reconcile_calls(tags, now);
     }
 
     /// Passes each coordinator's queued calls to `send`. An empty list is a heartbeat.
@@ -243,11 +308,17 @@ impl Dispatcher {
         self.router.coordinators.flush_outboxes(send);
     }
 
-    fn reconcile_calls(&mut self, now: Instant) {
-        let must_fail = |tag: &u64, call: &mut PendingCall| {
-            self.router.reconcile_call(*tag, call, now) == Decision::Fail
-        };
-        for (_, call) in self.calls.extract_if(.., must_fail).collect::<Vec<_>>() {
+    fn reconcile_all_calls(&mut self, now: Instant) {
+        self.reconcile_calls(self.calls.keys().copied().collect(), now);
+    }
+
+    fn reconcile_calls(&mut self, tags: Vec<u64>, now: Instant) {
+        for tag in tags {
+            let Some(call) = self.calls.get_mut(&tag) else { continue };
+            if self.router.reconcile_call(tag, call, now) == Decision::Keep {
+                continue;
+            }
+            let Some(call) = self.remove_call(tag) else { continue };
             let sent_to = call.sent_to;
             call.fail(|| match sent_to {
                 0 => self.router.coordinators.describe_unavailability(),
@@ -287,16 +358,21 @@ impl Dispatcher {
         let may_wait = matches!(code, ErrorCode::Overloaded | ErrorCode::OutcomeUnknown)
             && self.router.reconcile_call(tag, call, now) == Decision::Keep
             && (call.was_held || call.unknown_outcome.is_some());
-        if call.sent_to == 0
-            && !may_wait
-            && let Some(call) = self.calls.remove(&tag)
-        {
+        if call.sent_to != 0 || may_wait {
+            self.router.schedule_call(tag, call, now);
+        } else if let Some(call) = self.remove_call(tag) {
             call.fail(|| error);
         }
     }
 
+    fn remove_call(&mut self, tag: u64) -> Option<PendingCall> {
+        let call = self.calls.remove(&tag)?;
+        self.router.schedule.replace_wakeup(tag, call.wakeup, None);
+        Some(call)
+    }
+
     fn finish_call(&mut self, tag: u64, result: Result<Response, Error>) {
-        if let Some(call) = self.calls.remove(&tag) {
+        if let Some(call) = self.remove_call(tag) {
             (call.submission.callback)(result);
         }
     }

@@ -83,20 +83,24 @@ impl Driver {
         let mut batch = Vec::new();
         let mut has_clients = true;
         while has_clients || !self.dispatcher.is_idle() {
+            let mut has_backlog = false;
             tokio::select! {
                 Some((index, event)) = self.events.recv() => self.handle_event(index, event),
                 Some(Ok(replies)) = self.verifications.join_next() => self.deliver_replies(replies),
                 count = submissions.recv_many(&mut batch, MAX_FLUSH_SIZE), if has_clients => {
-                    has_clients = count > 0;
+                    (has_clients, has_backlog) = (count > 0, count == MAX_FLUSH_SIZE);
                     let now = Instant::now();
                     for submission in batch.drain(..) {
                         self.dispatcher.submit_call(submission, now);
                     }
                 }
                 _ = ticks.tick(), if !self.dispatcher.is_idle() => {
+                    self.handle_queued_events();
                     self.dispatcher.handle_tick(Instant::now());
                 }
             }
+            // One event per iteration would let replies queue behind new calls until they are too late.
+            self.handle_queued_events();
             self.start_verifications();
             self.dispatcher.flush_outboxes(|index, calls| {
                 // If the stream has failed, its `Closed` event reassigns these calls.
@@ -104,6 +108,11 @@ impl Driver {
                     let _ = sender.unbounded_send(calls);
                 }
             });
+            // The streams' tasks may share this thread. A backlog must wait here, where no deadline runs,
+            // and not in their buffers, where every call would expire.
+            if has_backlog {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -148,6 +157,13 @@ impl Driver {
         }
     }
 
+    fn handle_queued_events(&mut self) {
+        for _ in 0..self.events.len() {
+            let Ok((index, event)) = self.events.try_recv() else { return };
+            self.handle_event(index, event);
+        }
+    }
+
     fn handle_event(&mut self, index: usize, event: Event) {
         match event {
             Event::Opened(sender) => self.senders[index] = Some(sender),
@@ -155,6 +171,56 @@ impl Driver {
             Event::Closed(reason) => {
                 self.senders[index] = None;
                 self.dispatcher.handle_disconnection(index, reason, Instant::now());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+
+    use super::*;
+    use crate::dispatcher::Route;
+    use crate::{Request, Session};
+
+    /// The test's task stands for the stream of a coordinator, on the driver's thread.
+    #[tokio::test]
+    async fn backlog_of_submissions_starves_neither_the_stream_nor_its_replies() {
+        let (event_sender, events) = mpsc::unbounded_channel();
+        let options = ClientOptions { verifies_replies: false, ..ClientOptions::default() };
+        let driver = Driver {
+            dispatcher: Dispatcher::new(1, &options, 0),
+            senders: vec![None],
+            events,
+            ..Driver::new(Vec::new(), &options)
+        };
+        let (sender, mut stream) = futures::channel::mpsc::unbounded();
+        event_sender.send((0, Event::Opened(sender))).unwrap();
+        event_sender.send((0, Event::Replies(ReplyBatch::default()))).unwrap();
+        let (submission_sender, submissions) = mpsc::unbounded_channel();
+        let (result_sender, results) = std::sync::mpsc::channel();
+        for _ in 0..100 * MAX_FLUSH_SIZE {
+            let (request, sender) = (Request::Sign(Default::default()), result_sender.clone());
+            let callback =
+                Box::new(move |result: Result<_, _>| sender.send(result.is_ok()).unwrap());
+            let submission = Submission { request, route: Route::Any, expectation: None, callback };
+            assert!(submission_sender.send(Box::new(submission)).is_ok());
+        }
+        tokio::spawn(driver.run(submissions));
+
+        let (mut sent_count, mut answered_count) = (0, 0);
+        while sent_count < 100 * MAX_FLUSH_SIZE {
+            let calls = stream.next().await.unwrap();
+            sent_count += calls.len();
+            answered_count += results.try_iter().filter(|is_ok| *is_ok).count();
+            let pending_count = sent_count - answered_count;
+            assert!(pending_count <= 4 * MAX_FLUSH_SIZE, "{pending_count} calls are pending");
+            for Call { tag, .. } in calls {
+                let response = Some(Response::Session(Session::default()));
+                let batch =
+                    ReplyBatch { replies: vec![Reply { tag, response }], ..Default::default() };
+                event_sender.send((0, Event::Replies(batch))).unwrap();
             }
         }
     }

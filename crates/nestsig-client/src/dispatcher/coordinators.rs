@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use nestsig_proto::v1::{Call, ReplyBatch};
 
 use super::TICK_INTERVAL;
+use super::schedule::Exclusions;
 use crate::backoff::Backoff;
 use crate::{Error, ErrorCode};
 
@@ -98,6 +99,11 @@ impl Coordinators {
         self.build_mask(|state| matches!(state, State::Ready))
     }
 
+    /// Returns a value whose change can affect every pending call.
+    pub(super) fn get_health(&self) -> [Mask; 2] {
+        [self.get_responsive_mask(), self.get_available_mask()]
+    }
+
     pub(super) fn is_backing_off(&self, index: usize) -> bool {
         self.entries[index].backoff_until.is_some()
     }
@@ -119,9 +125,20 @@ impl Coordinators {
         best_candidates.nth(turn.unwrap_or(0) % candidate_count).map(|(index, _)| index)
     }
 
+    /// Like [`Self::select_best`], but falls back to a reader: any call may be a repeat, which only reads
+    /// its record.
+    pub(super) fn select_allowed(
+        &self,
+        exclusions: Exclusions,
+        turn: Option<usize>,
+    ) -> Option<usize> {
+        let Exclusions { always, while_unavailable } = exclusions;
+        self.select_best(always, turn).or_else(|| self.select_reader(always | while_unavailable))
+    }
+
     /// Returns a coordinator outside `excluded` whose store takes no writes. It may still serve reads,
     /// as it does on a full disk.
-    pub(super) fn select_reader(&self, excluded: Mask) -> Option<usize> {
+    fn select_reader(&self, excluded: Mask) -> Option<usize> {
         let mask = self.build_mask(|state| matches!(state, State::StoreUnavailable)) & !excluded;
         let indexes = (0..self.entries.len()).filter(|index| mask & (1 << index) != 0);
         indexes.min_by_key(|index| self.is_backing_off(*index))

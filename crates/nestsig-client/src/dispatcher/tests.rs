@@ -493,3 +493,20 @@ fn callers_repeats_rotate_over_the_coordinators_that_leave_them_unknown() {
         scenario.advance_time(1000);
     }
 }
+
+/// A scan of all calls at each tick would visit each 125 times, and starve the replies of a large backlog.
+#[test]
+fn ticks_visit_each_unanswered_call_a_bounded_number_of_times() {
+    const CALL_COUNT: usize = 20_000;
+    for (coordinator_count, is_connected) in [(1, true), (3, true), (1, false)] {
+        let mut scenario = Scenario::new(coordinator_count);
+        if !is_connected {
+            scenario.close_connection(0);
+        }
+        (0..CALL_COUNT).for_each(|_| drop(scenario.submit_call()));
+        scenario.advance_time(2500);
+        assert!(scenario.dispatcher.is_idle());
+        let count = scenario.dispatcher.router.reconciliation_count;
+        assert!(count <= 8 * CALL_COUNT, "{count} visits with {coordinator_count} coordinators");
+    }
+}
