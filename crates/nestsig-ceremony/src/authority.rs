@@ -17,6 +17,8 @@ use crate::tls_key::TlsKey;
 
 const CA_KEY: &str = "ca.key";
 const CA_VALIDITY_DAYS: u16 = 3650;
+const MIN_DEFAULT_VALIDITY_DAYS: NonZeroU16 = NonZeroU16::new(365).unwrap();
+const MAX_EXTRA_VALIDITY_DAYS: u32 = 30;
 /// Certificates are backdated by this much, so that a peer with a slow clock accepts them.
 const CLOCK_SKEW: Duration = Duration::days(1);
 
@@ -56,6 +58,12 @@ impl CertificateAuthority {
         let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key_pair)
             .with_context(|| format!("invalid {CA_CERTIFICATE} in {}", directory.display()))?;
         Ok(Self { issuer, certificate_pem })
+    }
+
+    /// Returns a default lifetime of 365 to 395 days, at random, so that expiries are spread.
+    pub fn draw_validity_days() -> Result<NonZeroU16> {
+        let extra_days = (getrandom::u32()? % (MAX_EXTRA_VALIDITY_DAYS + 1)) as u16;
+        Ok(MIN_DEFAULT_VALIDITY_DAYS.saturating_add(extra_days))
     }
 
     /// Returns the CA's certificate.

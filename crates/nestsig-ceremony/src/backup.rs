@@ -30,6 +30,9 @@ struct Backup {
     specification_version: Option<String>,
     config: String,
     descriptor: Option<String>,
+    /// Absent unless `ceremony next` created the signer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ceremony_state: Option<String>,
     enrollments: String,
     ca_certificate: String,
     tls_certificate: String,
@@ -146,6 +149,7 @@ impl NodeDirectory {
             specification_version: Some(SPECIFICATION_VERSION.into()),
             config: files::read_text(&config_path)?,
             descriptor: files::read_text(&self.join(file_names::DESCRIPTOR)).ok(),
+            ceremony_state: files::read_text(&self.join(file_names::CEREMONY_STATE)).ok(),
             enrollments: files::read_text(&config.enrollments)?,
             ca_certificate: files::read_text(&config.tls.ca)?,
             tls_certificate: files::read_text(&config.tls.certificate)?,
@@ -176,7 +180,9 @@ impl NodeDirectory {
                 (file_names::CA_CERTIFICATE, &backup.ca_certificate),
             ];
             let descriptor = backup.descriptor.as_ref().map(|text| (file_names::DESCRIPTOR, text));
-            for (file_name, contents) in public_files.into_iter().chain(descriptor) {
+            let state = backup.ceremony_state.as_ref().filter(|_| !options.is_replica);
+            let state = state.map(|text| (file_names::CEREMONY_STATE, text));
+            for (file_name, contents) in public_files.into_iter().chain(descriptor).chain(state) {
                 files::create_public_file(&directory.join(file_name), contents)?;
             }
             let config_path = directory.join(file_names::CONFIG);

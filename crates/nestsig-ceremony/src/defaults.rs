@@ -1,7 +1,9 @@
 //! The initial configuration of each role, with paths relative to its node directory.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::Path;
 
+use nestsig_client::ClientTls;
 use nestsig_config::{
     CoordinatorConfig, FormatVersion, GroupConfig, KeyFile, KeyProtection, NodeConfig,
     PolicyConfig, SignerConfig, StoreConfig, TlsFiles, WitnessConfig,
@@ -100,5 +102,27 @@ pub fn build_coordinator_config(
         clients: Vec::new(),
         children: Vec::new(),
         trees: Default::default(),
+    }
+}
+
+/// Returns a loopback address for a loopback `host`, including the names of RFC 6761, and otherwise
+/// the address of all interfaces. It resolves no name, since the node may run on another machine.
+pub fn select_listen_ip(host: &str) -> IpAddr {
+    let top_level_label = host.trim_end_matches('.').rsplit('.').next().unwrap_or_default();
+    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        _ if host.starts_with('[') => Ipv6Addr::UNSPECIFIED.into(),
+        _ if top_level_label.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
+/// Returns the paths of the client's credentials in `client_directory`.
+pub fn build_client_tls(client_directory: &Path) -> ClientTls {
+    ClientTls {
+        ca: client_directory.join(file_names::CA_CERTIFICATE),
+        certificate: client_directory.join(file_names::TLS_CERTIFICATE),
+        key: client_directory.join(file_names::TLS_KEY),
+        revoked_keys: Vec::new(),
     }
 }

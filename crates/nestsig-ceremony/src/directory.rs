@@ -33,6 +33,8 @@ pub mod file_names {
     pub(crate) const REVOKED_KEYS: &str = "revoked-keys.txt";
     /// A client's cluster file.
     pub const CLUSTER: &str = "cluster.json";
+    /// What `ceremony next` has generated for the directory.
+    pub(crate) const CEREMONY_STATE: &str = "ceremony.json";
     /// The latest certificate signing request.
     pub const TLS_REQUEST: &str = "tls.csr";
 }

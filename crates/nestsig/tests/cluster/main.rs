@@ -26,6 +26,7 @@ mod store_rollback;
 mod fault_harness;
 mod http_api;
 mod logging;
+mod manifest_ceremony;
 mod operations;
 mod promises;
 mod psbt;

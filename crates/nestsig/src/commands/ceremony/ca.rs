@@ -7,9 +7,6 @@ use anyhow::{Context, Result};
 use nestsig_ceremony::CertificateAuthority;
 use nestsig_config::{Name, files};
 
-const MIN_DEFAULT_VALIDITY_DAYS: NonZeroU16 = NonZeroU16::new(365).unwrap();
-const MAX_EXTRA_VALIDITY_DAYS: u32 = 30;
-
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Create ca.key and the public ca.crt.
@@ -45,9 +42,8 @@ pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { directory } => CertificateAuthority::create(&directory),
         Command::Issue { directory, request, name, hosts, validity_days, output } => {
-            let extra_days = (getrandom::u32()? % (MAX_EXTRA_VALIDITY_DAYS + 1)) as u16;
             let validity_days =
-                validity_days.unwrap_or(MIN_DEFAULT_VALIDITY_DAYS.saturating_add(extra_days));
+                validity_days.map_or_else(CertificateAuthority::draw_validity_days, Ok)?;
             let certificate = CertificateAuthority::open(&directory)?
                 .issue_certificate(&files::read_text(&request)?, &name, &hosts, validity_days)
                 .with_context(|| request.display().to_string())?;

@@ -1,11 +1,11 @@
 //! `nestsig init`.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nestsig_ceremony::{Descriptor, NodeDirectory, defaults, file_names};
-use nestsig_client::{ClientTls, ClusterFile, CoordinatorUrls};
+use nestsig_client::{ClusterFile, CoordinatorUrls};
 use nestsig_config::{
     Address, CallKind, ClientConfig, FormatVersion, HexBytes, Name, NodeConfig, PolicyConfig,
     PolicyKind, files,
@@ -151,19 +151,7 @@ impl LinkOptions {
     fn get_listen_address(&self) -> Result<SocketAddr> {
         let address = self.addresses.first().context("expected --address")?;
         let (host, port) = address.rsplit_once(':').context("--address: expected HOST:PORT")?;
-        Ok(self.listen.unwrap_or((select_listen_ip(host), port.parse()?).into()))
-    }
-}
-
-/// Returns a loopback address for a loopback `host`, including the names of RFC 6761, and otherwise
-/// the address of all interfaces. It resolves no name, since the node may run on another machine.
-pub(crate) fn select_listen_ip(host: &str) -> IpAddr {
-    let top_level_label = host.trim_end_matches('.').rsplit('.').next().unwrap_or_default();
-    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
-        Ok(ip) if ip.is_loopback() => ip,
-        _ if host.starts_with('[') => Ipv6Addr::UNSPECIFIED.into(),
-        _ if top_level_label.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        Ok(self.listen.unwrap_or((defaults::select_listen_ip(host), port.parse()?).into()))
     }
 }
 
@@ -272,7 +260,7 @@ fn initialize_client(
     });
     let cluster = serde_json::to_vec_pretty(&ClusterFile {
         coordinators: coordinators.collect(),
-        client_tls: build_client_tls(Path::new("")),
+        client_tls: defaults::build_client_tls(Path::new("")),
         trees: Some(Default::default()),
         signer_keys: Default::default(),
         processes: Vec::new(),
@@ -281,14 +269,4 @@ fn initialize_client(
         directory.create_request_file(&identity.name, &[])?;
         Ok(files::create_public_file(&directory.join(file_names::CLUSTER), cluster)?)
     })
-}
-
-/// Returns the paths of the client's credentials in `client_directory`.
-pub(crate) fn build_client_tls(client_directory: &Path) -> ClientTls {
-    ClientTls {
-        ca: client_directory.join(file_names::CA_CERTIFICATE),
-        certificate: client_directory.join(file_names::TLS_CERTIFICATE),
-        key: client_directory.join(file_names::TLS_KEY),
-        revoked_keys: Vec::new(),
-    }
 }

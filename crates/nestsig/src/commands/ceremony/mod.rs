@@ -5,14 +5,18 @@ mod backup;
 mod ca;
 mod certificate;
 mod enroll;
+mod guided;
 mod init;
 mod options;
 mod tree;
 
-pub(super) use init::{build_client_tls, select_listen_ip};
+pub(super) use nestsig_ceremony::defaults::{build_client_tls, select_listen_ip};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Set up or change a deployment from one manifest.
+    #[command(subcommand)]
+    Ceremony(guided::Command),
     /// Create a node's or client's directory, with new keys and a certificate signing request.
     #[command(subcommand)]
     Init(init::Command),
@@ -37,6 +41,7 @@ pub(crate) enum Command {
 
 pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Ceremony(command) => guided::run(command),
         Command::Init(command) => init::run(command),
         Command::Ca(command) => ca::run(command),
         Command::Certificate(command) => certificate::run(command),

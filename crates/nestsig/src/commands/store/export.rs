@@ -4,7 +4,6 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use nestsig_backup::{BackupSource, visit_records};
 use nestsig_coordinator::EXPIRED_VALUE;
 use nestsig_records::call::Culprit;
 use nestsig_records::records::{
@@ -28,43 +27,37 @@ struct Line<'a> {
     fields: Value,
 }
 
-pub(super) fn export_directory(
-    source: BackupSource,
-    includes_unverified_results: bool,
-) -> Result<()> {
-    let mut output = LineWriter::new();
-    visit_records(source, includes_unverified_results, |entry| output.write_line(entry))?;
-    output.finish_export()
-}
-
+/// Calls `visit` for each record, in key order.
 #[tokio::main(flavor = "current_thread")]
-pub(super) async fn export_postgres(config: PostgresConfig) -> Result<()> {
+pub(super) async fn visit_postgres_records(
+    config: PostgresConfig,
+    mut visit: impl FnMut(Entry) -> Result<()>,
+) -> Result<()> {
     let store = PostgresStore::connect(config).await?;
-    let mut output = LineWriter::new();
     let mut start_key = Bytes::from_static(FIRST_CLIENT_KEY);
     loop {
         let keys = store.scan_keys(start_key).await?;
-        let Some(last_key) = keys.last() else { return output.finish_export() };
+        let Some(last_key) = keys.last() else { return Ok(()) };
         start_key = [&last_key[..], &[0]].concat().into();
         let values = store.get(keys.clone(), Consistency::Linearizable).await?;
         (keys.into_iter().zip(values))
             .filter_map(|(key, value)| Some(Entry { key, value: value? }))
-            .try_for_each(|entry| output.write_line(entry))?;
+            .try_for_each(&mut visit)?;
     }
 }
 
 /// Prints every readable record, and fails afterwards if there was another.
-struct LineWriter {
+pub(super) struct LineWriter {
     output: BufWriter<io::StdoutLock<'static>>,
     unreadable_count: u64,
 }
 
 impl LineWriter {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self { output: BufWriter::new(io::stdout().lock()), unreadable_count: 0 }
     }
 
-    fn write_line(&mut self, Entry { key, value }: Entry) -> Result<()> {
+    pub(super) fn write_line(&mut self, Entry { key, value }: Entry) -> Result<()> {
         if matches!(key.first(), Some(&(CANCELLATION_LOG_KEY_PREFIX | DECISION_KEY_PREFIX)))
             || value == EXPIRED_VALUE
         {
@@ -80,7 +73,7 @@ impl LineWriter {
         Ok(writeln!(self.output, "{}", serde_json::to_string(&line)?)?)
     }
 
-    fn finish_export(mut self) -> Result<()> {
+    pub(super) fn finish_export(mut self) -> Result<()> {
         self.output.flush()?;
         ensure!(
             self.unreadable_count == 0,

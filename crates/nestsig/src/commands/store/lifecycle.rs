@@ -65,7 +65,7 @@ fn parse_cutoff_ms(text: &str) -> Result<u64> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub(super) async fn create_store(config_path: &Path) -> Result<()> {
+pub(crate) async fn create_store(config_path: &Path) -> Result<()> {
     let store = &CoordinatorConfig::load(config_path)?.store;
     check_user(store)?;
     match store {

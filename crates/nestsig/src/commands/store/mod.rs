@@ -1,5 +1,6 @@
 //! `nestsig store`: creation, backup, restore, export and replication of the record store.
 
+mod channels;
 mod coordinators;
 mod encryption;
 mod export;
@@ -20,10 +21,11 @@ use nestsig_raft::is_replicated_store;
 use nestsig_server::record_keys::RecordKeys;
 use nestsig_server::store_settings::{build_encrypted_postgres_config, create_admin_client};
 use nestsig_server::store_witnesses::collect_checkpoints;
+use nestsig_store::Entry;
 use nestsig_store_postgres::PostgresConfig;
 
 use self::encryption::EncryptionOptions;
-pub(crate) use self::lifecycle::create_embedded_store;
+pub(crate) use self::lifecycle::{create_embedded_store, create_store};
 use crate::commands::{print_line, print_warning};
 
 #[derive(clap::Subcommand)]
@@ -53,6 +55,14 @@ pub(crate) enum Command {
         /// Print the results of a damaged store even if it may have lost their erasures.
         #[arg(long)]
         include_unverified_results: bool,
+    },
+    /// Print the channels of a tree that may still be open, as one line of JSON each.
+    Channels {
+        #[command(flatten)]
+        source: Source,
+        /// The tree's name.
+        #[arg(long, value_name = "NAME")]
+        tree: String,
     },
     /// List the coordinators of a PostgreSQL store, or remove one that will not run again.
     Coordinators(coordinators::Arguments),
@@ -142,12 +152,36 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Export { source, include_unverified_results } => {
             run_export(&source, include_unverified_results)
         }
+        Command::Channels { source, tree } => list_channels(&source, &tree),
         Command::Coordinators(arguments) => coordinators::run(arguments),
         Command::Replication(command) => replication::run(command),
     }
 }
 
 impl Source {
+    /// Calls `visit` for each record, in key order.
+    fn visit_records(
+        &self,
+        includes_unverified_results: bool,
+        visit: impl FnMut(Entry) -> Result<()>,
+    ) -> Result<()> {
+        let config = self.config.as_deref().map(CoordinatorConfig::load).transpose()?;
+        match config.zip(self.config.as_deref()) {
+            Some((
+                config @ CoordinatorConfig { store: StoreConfig::Postgres { .. }, .. },
+                path,
+            )) => export::visit_postgres_records(
+                build_encrypted_postgres_config(&config, path)?,
+                visit,
+            ),
+            _ => nestsig_backup::visit_records(
+                self.find_directory()?,
+                includes_unverified_results,
+                visit,
+            ),
+        }
+    }
+
     fn find_directory(&self) -> Result<BackupSource> {
         if let Some(path) = &self.config {
             return wait_for_current_directory(path);
@@ -181,18 +215,19 @@ fn run_backup(arguments: &BackupArguments) -> Result<()> {
 }
 
 fn run_export(source: &Source, includes_unverified_results: bool) -> Result<()> {
-    match source
-        .config
-        .as_deref()
-        .map(CoordinatorConfig::load)
-        .transpose()?
-        .zip(source.config.as_deref())
-    {
-        Some((config @ CoordinatorConfig { store: StoreConfig::Postgres { .. }, .. }, path)) => {
-            export::export_postgres(build_encrypted_postgres_config(&config, path)?)
-        }
-        _ => export::export_directory(source.find_directory()?, includes_unverified_results),
-    }
+    let mut output = export::LineWriter::new();
+    source.visit_records(includes_unverified_results, |entry| output.write_line(entry))?;
+    output.finish_export()
+}
+
+fn list_channels(source: &Source, tree: &str) -> Result<()> {
+    let config = source.config.as_deref().map(CoordinatorConfig::load).transpose()?;
+    let mut list = channels::ChannelList::new(
+        tree,
+        config.is_some_and(|config| config.trees.contains_key(tree)),
+    );
+    source.visit_records(false, |entry| list.add_record(entry))?;
+    list.print_channels()
 }
 
 /// Returns the store's directory once it must hold every record that was acknowledged before the

@@ -1,0 +1,85 @@
+//! What an owner sees before it confirms a bundle.
+
+use anyhow::Result;
+use nestsig_config::Name;
+use serde::Serialize;
+
+use super::generate::Generator;
+use super::manifest::{Deployment, Role, Settings};
+use crate::edit::encode_item;
+
+/// Describes every tree, and each of `owner`'s nodes once.
+pub(super) fn describe_deployment(
+    deployment: &Deployment,
+    generator: &Generator,
+    owner: &Name,
+) -> Result<Vec<String>> {
+    let (manifest, mut lines) = (&deployment.manifest, Vec::new());
+    for invitation in &generator.invitations {
+        lines.push(format!(
+            "tree {}: key {}",
+            invitation.tree,
+            invitation.compute_tree_key()?.key()
+        ));
+    }
+    if manifest.test_cluster {
+        lines.push(
+            "test_cluster: witnesses may share a host with their nodes. Never use this with funds."
+                .into(),
+        );
+    }
+    let own_instances = deployment.instances.iter().filter(|instance| instance.owner == *owner);
+    for instance in own_instances.filter(|instance| instance.replica_index == 0) {
+        let (name, mut details) = (&instance.name, Vec::new());
+        details.extend(
+            generator.descriptors.get(name).map(|descriptor| format!("key: {}", descriptor.key)),
+        );
+        details.extend(generator.get_memberships(name).iter().map(|membership| {
+            format!(
+                "key path: {} > {}",
+                membership.invitation.tree,
+                membership.name_path.join(" > ")
+            )
+        }));
+        let settings = match instance.role {
+            Role::Signer => {
+                let signer = &manifest.signers[name];
+                details.push(format!("policy: {}", format_value(&signer.policy)?));
+                if signer.allow_counterparty {
+                    details.push("allows counterparties, which lowers its key's estimated security to 86 bits".into());
+                }
+                for (replica, settings) in deployment.get_replicas(name).zip(&signer.replicas) {
+                    let witnesses = settings.witnesses.iter().map(|name| {
+                        let witness = deployment.get_witness(name)?;
+                        Ok(format!("{name} (owner {})", witness.owner))
+                    });
+                    let witnesses = witnesses.collect::<Result<Vec<_>>>()?.join(", ");
+                    details.push(format!(
+                        "replica {}: witnesses {witnesses}",
+                        replica.get_address(0)?
+                    ));
+                }
+                &signer.settings
+            }
+            Role::Coordinator => {
+                for (name, client) in &manifest.clients {
+                    details.push(format!("client {name}: {}", format_value(&client.rights)?));
+                }
+                &manifest.coordinator.settings
+            }
+            Role::Group => &manifest.groups[name].settings,
+            Role::Witness => &manifest.witnesses[name].settings,
+            Role::Client | Role::Service => &Settings::new(),
+        };
+        if !settings.is_empty() {
+            details.push(format!("settings: {}", format_value(settings)?));
+        }
+        lines.push(format!("{} {name}", instance.role));
+        lines.extend(details.into_iter().map(|detail| format!("  {detail}")));
+    }
+    Ok(lines)
+}
+
+fn format_value(value: &impl Serialize) -> Result<String> {
+    Ok(encode_item(value)?.to_string())
+}

@@ -1,0 +1,96 @@
+//! `nestsig store channels`: the channels of a tree that may still be open.
+//!
+//! A channel node keeps one reservation per open channel, and releases it when it removes the channel.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use nestsig_coordinator::EXPIRED_VALUE;
+use nestsig_records::records::{
+    Consumption, ConsumptionRecord, ReservationRecord, StoredRecord, decode_record,
+};
+use nestsig_store::{Entry, UNREADABLE_VALUE};
+use serde_json::json;
+
+use crate::commands::print_line;
+
+/// A release or a loss. They are ordered by time, and a loss counts as the later of two at once.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Ending {
+    unix_time_ms: u64,
+    is_loss: bool,
+}
+
+#[derive(Default)]
+struct Channel {
+    has_reservation: bool,
+    last_ending: Option<Ending>,
+}
+
+impl Channel {
+    /// Returns `None` for a channel that its node has removed.
+    fn get_state(&self) -> Option<&'static str> {
+        match self.last_ending {
+            _ if self.has_reservation => Some("reserved"),
+            Some(Ending { is_loss: true, .. }) => Some("lost"),
+            Some(_) => None,
+            None => Some("unreserved"),
+        }
+    }
+}
+
+pub(super) struct ChannelList<'a> {
+    tree: &'a str,
+    /// By the key of their reservations, which follow all consumptions in key order.
+    endings: HashMap<Bytes, Ending>,
+    channels: BTreeMap<u32, Channel>,
+    has_tree: bool,
+}
+
+impl<'a> ChannelList<'a> {
+    pub(super) fn new(tree: &'a str, is_configured: bool) -> Self {
+        Self { tree, endings: HashMap::new(), channels: BTreeMap::new(), has_tree: is_configured }
+    }
+
+    /// The records must arrive in key order.
+    pub(super) fn add_record(&mut self, Entry { key, value }: Entry) -> Result<()> {
+        let reservation_key = ConsumptionRecord::find_reservation_key(&key);
+        if value == EXPIRED_VALUE
+            || reservation_key.is_none() && !key.starts_with(&[ReservationRecord::KEY_PREFIX])
+        {
+            return Ok(());
+        }
+        ensure!(
+            value != UNREADABLE_VALUE,
+            "record {key:?} is unreadable, so the list would be incomplete"
+        );
+        if let Some(reservation_key) = reservation_key {
+            let record: ConsumptionRecord = decode_record(value)?;
+            if !matches!(record.consumption, Consumption::Session(_)) {
+                let is_loss = record.consumption != Consumption::Released;
+                let ending = Ending { unix_time_ms: record.get_time_ms().unwrap_or(0), is_loss };
+                self.endings.insert(reservation_key, ending);
+            }
+            return Ok(());
+        }
+        let (record, ending) =
+            (decode_record::<ReservationRecord>(value)?, self.endings.remove(&key));
+        if *record.tree == *self.tree && !record.is_unreserved() {
+            let channel = self.channels.entry(record.channel).or_default();
+            channel.has_reservation |= ending.is_none() && !record.is_finished();
+            channel.last_ending = channel.last_ending.max(ending);
+            self.has_tree = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn print_channels(self) -> Result<()> {
+        // An empty list for a mistyped name would say that the tree can be retired.
+        ensure!(self.has_tree, "--tree: {:?} is not configured, and has no reservation", self.tree);
+        let mut states =
+            self.channels.iter().filter_map(|(index, channel)| Some((index, channel.get_state()?)));
+        states
+            .try_for_each(|(index, state)| print_line(json!({ "channel": index, "state": state })))
+    }
+}
