@@ -3,16 +3,18 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use nestsig_musig::{KeySelector, PublicKey};
+use nestsig_musig::{Contribution, KeySelector, PublicKey};
 use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_wire::outbox::Outbox;
 use nestsig_wire::report::{Reason, open_report};
 use nestsig_wire::reservation_id::has_replica_tag;
 use nestsig_wire::{
-    AttemptId, Capabilities, ChildRecord, FetchRequest, NonceState, ParentRecord, RequestHeader,
+    AttemptId, Capabilities, ChildRecord, FetchAndSignRequest, FetchRequest, NonceState,
+    ParentRecord, RequestHeader,
 };
 
 use crate::checks::{TREE_KEY, add_counterparty, list_checks, prepare_with_new_nonce};
+use crate::link::PreparedRequest;
 use crate::listing::{check_pages, check_relist};
 use crate::{Check, ChildLink, Device};
 
@@ -77,6 +79,12 @@ pub const COUNTERPARTY_CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         Capabilities::FETCH,
         list_checks! {
             "answers a Fetch with the reserved nonce or a loss, and answers a Trace" => check_fetch,
+        },
+    ),
+    (
+        Capabilities::FETCH_AND_SIGN,
+        list_checks! {
+            "signs a FetchAndSign only with the expected nonce, and binds that" => check_fetch_and_sign,
         },
     ),
     (
@@ -248,6 +256,7 @@ async fn fetch_nonce(
         header,
         reservation_id,
         awaits_holders: true,
+        accepts_cached: false,
         label: None,
     })]);
     Ok((header, link.receive_record(Some(header.request_id)).await?))
@@ -290,6 +299,53 @@ async fn check_fetch(device: &Device) -> Result<()> {
         "expected a report of nonce_lost that names no child, got {reason:?} at {path:?}"
     );
     Ok(())
+}
+
+/// Sends `prepared`, whose nonce ID is the attempt ID of a reservation, as a FetchAndSign for `expected`.
+fn send_fetch_and_sign(
+    link: &mut ChildLink,
+    tree: &SyntheticTree,
+    prepared: &mut PreparedRequest,
+    expected: &Contribution,
+) -> u64 {
+    prepared.request.header = link.create_header(tree);
+    link.send_records([ParentRecord::FetchAndSign(Box::new(FetchAndSignRequest {
+        nonce: expected.nonce.to_uncompressed(),
+        digest: expected.digest,
+        label: None,
+        request: prepared.request.clone(),
+    }))]);
+    prepared.request.header.request_id
+}
+
+async fn expect_lost_state(link: &mut ChildLink, request_id: u64) -> Result<()> {
+    let reply = link.receive_record(Some(request_id)).await?;
+    let expected = ChildRecord::NonceState { request_id, state: NonceState::Lost };
+    ensure!(reply == expected, "expected the state lost");
+    Ok(())
+}
+
+async fn check_fetch_and_sign(device: &Device) -> Result<()> {
+    let (mut link, tree) = (ChildLink::open(device).await?, &device.trees.counterparty);
+    let header = link.create_header(tree);
+    link.send_records([ParentRecord::Commit { header, is_reserved: true }]);
+    let nonce = link.receive_nonce(header.request_id).await?;
+    let (contribution, selector) = (nonce.contribution, add_counterparty(TREE_KEY)?);
+
+    let mut link = ChildLink::open(device).await?;
+    let mut prepared = link.prepare_request(tree, nonce, selector)?;
+    prepared.request.nonce_id = header.attempt_id;
+    let other = Contribution { digest: contribution.digest.map(|byte| !byte), ..contribution };
+    let request_id = send_fetch_and_sign(&mut link, tree, &mut prepared, &other);
+    expect_lost_state(&mut link, request_id).await.context("another digest")?;
+    send_fetch_and_sign(&mut link, tree, &mut prepared, &contribution);
+    link.expect_signatures(std::slice::from_ref(&prepared)).await?;
+    let other_request = link.prepare_request(tree, nonce, selector)?;
+    link.expect_refusal(&other_request, Reason::Conflict).await.context("another message")?;
+
+    link.send_records([ParentRecord::Cancel { attempt_id: header.attempt_id }]);
+    let request_id = send_fetch_and_sign(&mut link, tree, &mut prepared, &contribution);
+    expect_lost_state(&mut link, request_id).await.context("cancelled nonce")
 }
 
 async fn check_binding(device: &Device) -> Result<()> {

@@ -601,14 +601,14 @@ impl Coordinator {
             verifications,
             actions,
             verify_attempts,
-            |this, now, (id, attempt, _), result| {
+            |this, now, (id, attempt, signed), result| {
                 let window = &mut this.dispatcher.rounds.slots[Stage::Arithmetic];
                 window.record_deliveries(now, 1, now - attempt.request.origin.opened_at);
                 window.add_load(now, -1);
                 match result {
                     Ok(outcome) => this.run_task(now, id, TaskEvent::Verified(Box::new(outcome))),
                     Err(peers) => {
-                        this.dispatcher.rounds.reject_signatures(now, id, &attempt, &peers)
+                        this.dispatcher.rounds.reject_signatures(now, id, &attempt, &signed, &peers)
                     }
                 }
                 this.deliver_queued_events(now);

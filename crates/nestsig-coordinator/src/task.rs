@@ -129,8 +129,8 @@ pub(crate) enum TreeCommand {
     /// Like `Acquire`, for as many attempts as the hedging budget allows.
     Hedge(Demand, HedgeRequest),
     SetHedgeTimer(Instant),
-    /// Sends an attempt in the slot that was granted for it.
-    Send(Box<Attempt>, Vec<ChildNonce>),
+    /// Sends an attempt in the slot that was granted for it. Reserved nonces come with the attempt ID of their reservation.
+    Send(Box<Attempt>, Vec<ChildNonce>, Option<AttemptId>),
     ReturnNonces(Vec<ChildNonce>),
     /// Drops the partial signatures that this coordinator keeps for a reservation.
     RemoveReplies(Arc<Tree>, Arc<ReservationRecord>),

@@ -153,8 +153,34 @@ fn parent_records_match_their_snapshots() {
         header,
         reservation_id: [0xbb; 16],
         awaits_holders: true,
+        accepts_cached: false,
         label: Some([0x11, 0x11][..].into()),
     };
+    assert_link_record(
+        ParentRecord::Fetch(nestsig_wire::FetchRequest { accepts_cached: true, ..fetch.clone() }),
+        &format!("0f {header_hex} bb*16 03 00000002 11*2"),
+    );
+    let context = SigningContext {
+        selector: KeySelector::default(),
+        message: vec![0x11].into(),
+        policy_data: Default::default(),
+        nonce_path: vec![0x33; 3].into(),
+        final_nonce_hint: Some([0xee; 64]),
+        root_point: None,
+    };
+    let fetching = nestsig_wire::FetchAndSignRequest {
+        nonce: [0x44; 128],
+        digest: [0x55; 32],
+        label: fetch.label.clone(),
+        request: SignRequest { header, nonce_id, context },
+    };
+    assert_link_record(
+        ParentRecord::FetchAndSign(Box::new(fetching)),
+        &format!(
+            "16 44*128 55*32 00000002 11*2 0a ee*64 {header_hex} bb*16 00*3 \
+             00000001 11 00000000 00000003 33*3"
+        ),
+    );
     assert_link_record(
         ParentRecord::Fetch(fetch),
         &format!("0f {header_hex} bb*16 01 00000002 11*2"),

@@ -464,6 +464,7 @@ fn fetch_without_a_session_gets_no_failure() {
         header,
         reservation_id: header.attempt_id,
         awaits_holders: false,
+        accepts_cached: false,
         label: None,
     })]);
     fixture.deliver_event(Event::OutboundClosed { peer: PEERS[0] });
@@ -552,7 +553,13 @@ fn rebuilt_entry_causes_one_relist_after_an_empty_page() {
             tree_key: fixture.tree.tree_key(),
         };
         let (reservation_id, label) = ([request_id as u8; 16], Some([5; 64].into()));
-        let fetch = FetchRequest { header, reservation_id, awaits_holders: false, label };
+        let fetch = FetchRequest {
+            header,
+            reservation_id,
+            awaits_holders: false,
+            accepts_cached: false,
+            label,
+        };
         fixture.send_parent_records(vec![ParentRecord::Fetch(fetch)]);
         let Some(ParentRecord::Fetch(forwarded)) = fixture.sent_to_first_child.pop() else {
             panic!("expected a fetch")

@@ -47,6 +47,9 @@ impl Capabilities {
     pub const BINDING: Self = Self(1 << 37);
     /// [`ParentRecord::Fetch`](crate::ParentRecord::Fetch) and `Trace`.
     pub const FETCH: Self = Self(1 << 38);
+    /// [`ParentRecord::FetchAndSign`](crate::ParentRecord::FetchAndSign), and
+    /// [`FetchRequest::accepts_cached`](crate::FetchRequest::accepts_cached).
+    pub const FETCH_AND_SIGN: Self = Self(1 << 44);
     /// [`ParentRecord::Reserve`](crate::ParentRecord::Reserve) and `List`.
     pub const LISTS: Self = Self(1 << 39);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
@@ -64,6 +67,7 @@ impl Capabilities {
             | Self::REPLICA_TAGS.0
             | Self::LISTS.0
             | Self::FETCH.0
+            | Self::FETCH_AND_SIGN.0
             | Self::BINDING.0,
     );
 

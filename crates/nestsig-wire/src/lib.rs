@@ -21,7 +21,10 @@ pub use announcement::{ANNOUNCEMENT_REQUEST_KEY, Announcement, Capabilities, Rep
 pub use child::{ChildRecord, Failure, NonceState, NoticeKind};
 pub use codec::put_bytes;
 pub use codec::{DecodeError, Reader, Record, decode_frame, encode_frame};
-pub use parent::{FetchRequest, ParentRecord, RequestHeader, SignRequest, SigningContext, Stripe};
+pub use parent::{
+    FetchAndSignRequest, FetchRequest, ParentRecord, RequestHeader, SignRequest, SigningContext,
+    Stripe,
+};
 pub use sign_delta::DeltaBase;
 
 /// A sender starts a new frame once the current one has this many bytes.

@@ -43,6 +43,8 @@ pub enum ParentRecord {
     Query { request_id: u64, timeout: Duration, nonce_id: NonceId },
     /// Asks again for the reply to the `Commit` of a reserved nonce, and creates none.
     Fetch(FetchRequest),
+    /// A `Sign` for a replica that may not have issued the reserved nonce. If that finds no equal nonce, it answers with a state.
+    FetchAndSign(Box<FetchAndSignRequest>),
     /// Asks for a report of the node that delays the signing request with the
     /// [attempt prefix](crate::progress::AttemptPrefix) of `header`. If none is in progress, the answer is `Live`.
     Trace { header: RequestHeader },
@@ -94,8 +96,23 @@ pub struct FetchRequest {
     pub reservation_id: AttemptId,
     /// Whether a group may use the whole timeout to wait for a child that is silent or disconnected.
     pub awaits_holders: bool,
+    /// Whether a group with an entry may answer without asking its children.
+    pub accepts_cached: bool,
     /// A group lists the entry that it rebuilds with this label, which is never empty.
     pub label: Option<Label>,
+}
+
+/// Round 2 with a reserved nonce that the receiver must first fetch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FetchAndSignRequest {
+    /// The public nonce that the parent has for the reservation.
+    pub nonce: [u8; 128],
+    /// Its digest.
+    pub digest: [u8; 32],
+    /// As in a [`FetchRequest`].
+    pub label: Option<Label>,
+    /// Its `nonce_id` is the attempt ID of the `Commit`.
+    pub request: SignRequest,
 }
 
 /// Round 2 for one attempt.
@@ -155,8 +172,47 @@ const RESERVE: u8 = 16;
 const LIST: u8 = 17;
 const SIGN_DELTA: u8 = 20;
 const STRIPE: u8 = 21;
+const FETCH_AND_SIGN: u8 = 22;
+
+const AWAITS_HOLDERS: u8 = 1;
+const ACCEPTS_CACHED: u8 = 2;
+
+impl ParentRecord {
+    /// Returns the signing request of a `Sign` or a `FetchAndSign`.
+    pub fn get_sign_request_mut(&mut self) -> Option<&mut SignRequest> {
+        match self {
+            Self::Sign(request) => Some(request),
+            Self::FetchAndSign(fetching) => Some(&mut fetching.request),
+            _ => None,
+        }
+    }
+}
 
 impl SignRequest {
+    /// Consumes the fields of a Sign of `record_type`.
+    fn decode_fields(record_type: u8, reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (has_hint, has_root_point) = match record_type {
+            SIGN => (false, false),
+            SIGN_WITH_HINT => (true, false),
+            SIGN_WITH_ROOT_POINT => (true, true),
+            value => return Err(DecodeError::UnknownTag { field: "Sign record type", value }),
+        };
+        let mut read_point = |is_present: bool| is_present.then(|| reader.read_array()).transpose();
+        let (final_nonce_hint, root_point) = (read_point(has_hint)?, read_point(has_root_point)?);
+        Ok(Self {
+            header: Record::decode(reader)?,
+            nonce_id: reader.read_array()?,
+            context: SigningContext {
+                selector: Record::decode(reader)?,
+                message: reader.read_bytes("message", MAX_MESSAGE_BYTES)?,
+                policy_data: reader.read_bytes("policy_data", MAX_POLICY_DATA_BYTES)?,
+                nonce_path: reader.read_bytes("nonce_path", MAX_NONCE_PATH_BYTES)?,
+                final_nonce_hint,
+                root_point,
+            },
+        })
+    }
+
     /// Appends the record up to the length of its nonce path.
     fn encode_head(&self, buffer: &mut BytesMut) {
         match (&self.context.final_nonce_hint, &self.context.root_point) {
@@ -219,12 +275,24 @@ impl Record for ParentRecord {
                 timeout.encode(buffer);
                 buffer.put_slice(nonce_id);
             }
-            Self::Fetch(FetchRequest { header, reservation_id, awaits_holders, label }) => {
+            Self::Fetch(request) => {
                 buffer.put_u8(FETCH);
-                header.encode(buffer);
-                buffer.put_slice(reservation_id);
-                buffer.put_u8(u8::from(*awaits_holders));
+                request.header.encode(buffer);
+                buffer.put_slice(&request.reservation_id);
+                buffer.put_u8(
+                    (u8::from(request.awaits_holders) * AWAITS_HOLDERS)
+                        | (u8::from(request.accepts_cached) * ACCEPTS_CACHED),
+                );
+                put_bytes(buffer, request.label.as_deref().unwrap_or_default());
+            }
+            Self::FetchAndSign(fetching) => {
+                let FetchAndSignRequest { nonce, digest, label, request } = &**fetching;
+                buffer.put_u8(FETCH_AND_SIGN);
+                buffer.put_slice(nonce);
+                buffer.put_slice(digest);
                 put_bytes(buffer, label.as_deref().unwrap_or_default());
+                request.encode_head(buffer);
+                buffer.put_slice(&request.context.nonce_path);
             }
             Self::Trace { header } => {
                 buffer.put_u8(TRACE);
@@ -284,36 +352,34 @@ impl Record for ParentRecord {
             }
             LIST => Self::List(Record::decode(reader)?),
             record_type @ (SIGN | SIGN_WITH_HINT | SIGN_WITH_ROOT_POINT) => {
-                let mut read_point =
-                    |is_present: bool| is_present.then(|| reader.read_array()).transpose();
-                let final_nonce_hint =
-                    read_point(matches!(record_type, SIGN_WITH_HINT | SIGN_WITH_ROOT_POINT))?;
-                let root_point = read_point(record_type == SIGN_WITH_ROOT_POINT)?;
-                Self::Sign(SignRequest {
-                    header: Record::decode(reader)?,
-                    nonce_id: reader.read_array()?,
-                    context: SigningContext {
-                        selector: Record::decode(reader)?,
-                        message: reader.read_bytes("message", MAX_MESSAGE_BYTES)?,
-                        policy_data: reader.read_bytes("policy_data", MAX_POLICY_DATA_BYTES)?,
-                        nonce_path: reader.read_bytes("nonce_path", MAX_NONCE_PATH_BYTES)?,
-                        final_nonce_hint,
-                        root_point,
-                    },
-                })
+                Self::Sign(SignRequest::decode_fields(record_type, reader)?)
             }
+            FETCH_AND_SIGN => Self::FetchAndSign(Box::new(FetchAndSignRequest {
+                nonce: reader.read_array()?,
+                digest: reader.read_array()?,
+                label: Some(read_label(reader)?).filter(|label| !label.is_empty()),
+                request: SignRequest::decode_fields(reader.read_u8()?, reader)?,
+            })),
             SIGN_DELTA => Self::Sign(decode_sign_delta(reader)?),
             QUERY => Self::Query {
                 request_id: reader.read_u64()?,
                 timeout: Record::decode(reader)?,
                 nonce_id: reader.read_array()?,
             },
-            FETCH => Self::Fetch(FetchRequest {
-                header: Record::decode(reader)?,
-                reservation_id: reader.read_array()?,
-                awaits_holders: reader.read_bool("awaits_holders")?,
-                label: Some(read_label(reader)?).filter(|label| !label.is_empty()),
-            }),
+            FETCH => {
+                let (header, reservation_id) = (Record::decode(reader)?, reader.read_array()?);
+                let flags = reader.read_u8()?;
+                if flags & !(AWAITS_HOLDERS | ACCEPTS_CACHED) != 0 {
+                    return Err(DecodeError::UnknownTag { field: "Fetch flags", value: flags });
+                }
+                Self::Fetch(FetchRequest {
+                    header,
+                    reservation_id,
+                    awaits_holders: flags & AWAITS_HOLDERS != 0,
+                    accepts_cached: flags & ACCEPTS_CACHED != 0,
+                    label: Some(read_label(reader)?).filter(|label| !label.is_empty()),
+                })
+            }
             TRACE => Self::Trace { header: Record::decode(reader)? },
             CANCEL => Self::Cancel { attempt_id: reader.read_array()? },
             RELEASE => Self::Release { nonce_id: reader.read_array()? },

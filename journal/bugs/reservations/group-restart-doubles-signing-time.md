@@ -8,6 +8,6 @@
 
 **Cause** The record has the nonce ID of the group's previous process, so each call fetches before it signs. Nothing keeps the fetched IDs between calls.
 
-**Fix** Open. The coordinator could keep them, and let a fetch outlast its call.
+**Fix** The parent sends the restarted group a [FetchAndSign](../../substitutes.md). Only the subtree below the group is visited twice, and only until the entry is rebuilt, which outlasts the call.
 
-**Tests** The scenario is expected to fail.
+**Tests** The scenario, and `reservation_from_before_a_restart_signs_without_a_second_trip_from_the_top` in the simulator.

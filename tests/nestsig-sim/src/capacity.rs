@@ -102,8 +102,8 @@ impl Simulation {
             (process.role, input)
             && self.capacities.contains_key(&process.name)
         {
-            for record in decode_frame(frame.clone()).flatten() {
-                if let ParentRecord::Sign(request) = record {
+            for mut record in decode_frame::<ParentRecord>(frame.clone()).flatten() {
+                if let Some(request) = record.get_sign_request_mut() {
                     process.job_queue.request_deadlines.push(self.now + request.header.timeout);
                 }
             }
@@ -120,8 +120,8 @@ impl Simulation {
         };
         let (queue, mut cost) = (&mut process.job_queue, Duration::ZERO);
         if process.role == Role::Coordinator {
-            for record in decode_frame(frame.clone()).flatten() {
-                if let ParentRecord::Sign(request) = record
+            for mut record in decode_frame::<ParentRecord>(frame.clone()).flatten() {
+                if let Some(request) = record.get_sign_request_mut()
                     && request.header.request_id > queue.last_charged_request_id
                 {
                     queue.last_charged_request_id = request.header.request_id;

@@ -101,6 +101,9 @@ fn format_parent_record(record: &ParentRecord) -> String {
         }
         ParentRecord::Commit { header, .. } => format!("Commit {}", format_header(header)),
         ParentRecord::Sign(request) => format!("Sign {}", format_header(&request.header)),
+        ParentRecord::FetchAndSign(fetching) => {
+            format!("FetchAndSign {}", format_header(&fetching.request.header))
+        }
         ParentRecord::Cancel { attempt_id } => {
             format!("Cancel attempt {}", hex::encode(&attempt_id[..3]))
         }

@@ -5,7 +5,7 @@ before. With --control the group does not restart.
 """
 
 from support.api import describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import create_completions
 from support.cluster import Cluster, write_small_topology
 from support.link_proxy import LinkProxy
@@ -15,7 +15,6 @@ ONE_WAY_DELAY_MS = 170
 REPEAT_COUNT = 5
 
 
-@known_issue
 def test_group_restart_doubles_signing_time():
     with Cluster(write_small_topology(), "--allow-counterparty") as cluster:
         proxy = LinkProxy(cluster)

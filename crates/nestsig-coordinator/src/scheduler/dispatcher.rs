@@ -14,6 +14,7 @@ use nestsig_records::call::{
     TaskId,
 };
 use nestsig_wire::AttemptId;
+use nestsig_wire::listing::Label;
 use nestsig_wire::machine::Metric;
 use nestsig_wire::report::{AuditSecretKey, Reason};
 use rand::{RngExt, SeedableRng};
@@ -131,18 +132,23 @@ impl Dispatcher {
             TreeCommand::SetHedgeTimer(due_at) => {
                 self.hedge_timers.insert_timer(due_at, Duration::ZERO, id)
             }
-            TreeCommand::Send(attempt, nonces) => {
-                let SessionRequest { tree, origin, .. } = &*attempt.request;
+            TreeCommand::Send(attempt, nonces, reservation_id) => {
+                let SessionRequest { call, tree, origin, .. } = &*attempt.request;
+                let target = reservation_id.zip(call.nonce_id.as_deref()).map(|(id, nonce_id)| {
+                    FetchTarget::for_signing(id, self.seal_label(&id, nonce_id))
+                });
                 let (tree, attempt_id, deadline) =
                     (tree.clone(), attempt.id, origin.round_deadline);
-                let purpose = Purpose::Attempt(attempt, nonces);
+                let purpose = Purpose::Attempt(attempt, (nonces, target));
                 self.rounds.submit_round(now, Round::new(id, purpose, tree, attempt_id, deadline));
             }
             TreeCommand::Fetch { tree, nonce_id, record, deadline, is_for_session } => {
-                let reservation_id = record.attempt_id;
-                let label =
-                    self.label_key.as_ref().map(|key| key.seal_label(&reservation_id, &nonce_id));
-                let target = FetchTarget { reservation_id, label, awaits_holders: is_for_session };
+                let target = FetchTarget {
+                    reservation_id: record.attempt_id,
+                    label: self.seal_label(&record.attempt_id, &nonce_id),
+                    awaits_holders: is_for_session,
+                    accepts_cached: false,
+                };
                 let kind = QueryKind::Fetch(self.renew_fetch_id(now), target);
                 self.submit_query(now, Query { id, tree, record, queued_at: now, deadline, kind })
             }
@@ -517,8 +523,7 @@ impl Dispatcher {
                 let deadline = now + if is_shortened { remaining / 2 } else { remaining };
                 let attempt_id =
                     self.attempt_key.draw_attempt(&origin.caller, nonce_id, &mut self.rng);
-                let label =
-                    (self.label_key.as_ref()).map(|key| key.seal_label(&attempt_id, nonce_id));
+                let label = self.seal_label(&attempt_id, nonce_id);
                 let round = Round::new(
                     id,
                     Purpose::Reservation { channel: *channel, label },
@@ -586,6 +591,10 @@ impl Dispatcher {
             };
             self.rounds.events.push_back((id, event));
         }
+    }
+
+    fn seal_label(&self, attempt_id: &AttemptId, nonce_id: &str) -> Option<Label> {
+        Some(self.label_key.as_ref()?.seal_label(attempt_id, nonce_id))
     }
 
     fn renew_fetch_id(&mut self, now: Instant) -> AttemptId {

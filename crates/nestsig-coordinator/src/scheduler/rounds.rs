@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use nestsig_node::control::TreeId;
 use nestsig_node::control::admission::{Stage, Waiter};
 use nestsig_node::control::retries::RetryBudgets;
-use nestsig_node::fanout::{ChildId, ChildNonce, Fanout, Fault, KnownParts, Outcome, RoundHeader};
+use nestsig_node::fanout::{
+    ChildId, ChildNonce, Fanout, Fault, FetchTarget, KnownParts, Outcome, RoundHeader, Signed,
+};
 use nestsig_records::call::TaskId;
 use nestsig_wire::AttemptId;
 use nestsig_wire::listing::Label;
@@ -30,8 +32,8 @@ const MAX_HOLD_DIVISOR: u32 = 8;
 
 /// What a round is for.
 pub(crate) enum Purpose {
-    /// The nonces stay here until the attempt is sent.
-    Attempt(Box<Attempt>, Vec<ChildNonce>),
+    /// The nonces, and the reservation of reserved ones, stay here until the attempt is sent.
+    Attempt(Box<Attempt>, (Vec<ChildNonce>, Option<FetchTarget>)),
     Reservation {
         channel: u32,
         label: Option<Label>,
@@ -258,11 +260,11 @@ impl Rounds {
         now: Instant,
         id: TaskId,
         attempt: &Attempt,
+        signed: &Signed,
         peers: &[PeerId],
     ) {
-        let (mut fault, request) = (self.fanout.blame_invalid_peers(now, peers), &attempt.request);
-        // No sibling can replace the holder of a reserved nonce.
-        fault.is_retryable &= request.call.nonce_id.is_none();
+        let (fault, request) =
+            (self.fanout.blame_invalid_peers(now, signed, peers), &attempt.request);
         let evidence =
             Evidence::new(fault, attempt.id, &request.tree, self.fanout.replicas(), now..now);
         self.fail_attempt(id, attempt, evidence);
@@ -281,8 +283,9 @@ impl Rounds {
         round.started_at = now;
         match &mut round.purpose {
             Purpose::Attempt(attempt, nonces) => {
-                let (context, nonces) = (attempt.create_context(), std::mem::take(nonces));
-                self.fanout.start_signing(now, round.header, nonces, context, round);
+                let (context, (nonces, target)) =
+                    (attempt.create_context(), std::mem::take(nonces));
+                self.fanout.start_signing(now, round.header, nonces, target, context, round);
             }
             &mut Purpose::Probe(id) => {
                 self.fanout.start_commit(now, round.header, &[id], false, None, round)

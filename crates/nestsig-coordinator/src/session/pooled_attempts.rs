@@ -88,7 +88,7 @@ impl PooledAttempts {
                 commands.extend((self.active_count > 1).then_some(Command::Count(Counter::Hedges)));
             }
             Event::Prepared(Ok(attempt), nonces) => {
-                commands.push(TreeCommand::Send(attempt, nonces).into())
+                commands.push(TreeCommand::Send(attempt, nonces, None).into())
             }
             Event::Prepared(Err(error), nonces) => {
                 commands.push(TreeCommand::ReturnNonces(nonces).into());

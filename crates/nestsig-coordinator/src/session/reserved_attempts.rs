@@ -224,7 +224,8 @@ impl ReservedAttempts {
                 commands.push(Command::Prepare(NewAttempt { request, id, number, nonces }));
             }
             Event::Prepared(attempt, nonces) => {
-                commands.push(TreeCommand::Send(attempt?, nonces).into())
+                let reservation_id = Some(self.reservation.attempt_id);
+                commands.push(TreeCommand::Send(attempt?, nonces, reservation_id).into())
             }
             Event::Answered(attempt, signed) => {
                 commands.extend(self.awaited.take().map(|_| Command::SetCulprits(Vec::new())));

@@ -3,6 +3,8 @@
 //! A signer's other replicas answer that the nonce is lost. That counts only on evidence that the issuer is gone: a
 //! new process of the issuer's installation answers at its address, or neither this node nor a peer coordinator has
 //! an address at which it could be. Each replica without replica tags may be the issuer.
+//!
+//! The replicas of a replicated child share their reservations, and one of them may lag. Then all must answer so.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -22,6 +24,10 @@ use crate::control::ChildId;
 
 /// The processes that are remembered for one address.
 const MAX_TAG_COUNT: usize = 16;
+/// A substitute gets the request that was encoded for the holder, perhaps more than once.
+const SUBSTITUTION: Capabilities = Capabilities(
+    Capabilities::FETCH_AND_SIGN.0 | Capabilities::COMPACT_PATHS.0 | Capabilities::BINDING.0,
+);
 
 /// The processes with replica tags that have answered at one address, latest first. It outlasts the links.
 #[derive(Debug, Default)]
@@ -36,6 +42,8 @@ pub(super) struct TagHistory {
     pub(super) changed_at: Option<Instant>,
     /// When a reload removed the address.
     pub(super) removed_at: Option<Instant>,
+    /// Whether any process has announced [`Capabilities::REPLICATED`].
+    was_replicated: bool,
 }
 
 impl TagHistory {
@@ -81,6 +89,12 @@ impl TagHistory {
 }
 
 impl Replica {
+    /// Notes the capabilities that it has announced last.
+    pub(super) fn record_announcement(&mut self) {
+        self.tags.was_replicated |= self.supports(Capabilities::REPLICATED);
+        self.select_record_encoding();
+    }
+
     /// Identifies the latest process, if it has no replica tags. Without an announcement only its epoch does.
     pub(super) fn get_untagged_id(&self) -> Option<ReplicaId> {
         let replica_id = self.tags.untagged_id?;
@@ -144,7 +158,22 @@ impl ReplicaSet {
         self.get_child(nonce.peer).peers.iter().copied().max_by_key(rank_peer).unwrap_or(nonce.peer)
     }
 
+    /// Lists the replicas that must all answer that `nonce` is lost.
     pub(super) fn list_holders(&self, nonce: &ChildNonce) -> Holders {
+        let mut holders = self.list_possible_issuers(nonce);
+        let peers = &self.get_child(nonce.peer).peers;
+        // Without its issuer or a successor, a child may be replicated although no replica can announce that now.
+        let is_shared = peers.iter().any(|peer| self[*peer].tags.was_replicated);
+        if is_shared || self.assess_candidate(holders.peers[0], nonce) <= Candidacy::Unidentified {
+            let siblings = Vec::from_iter(peers.iter().copied().filter(|peer| {
+                !holders.peers.contains(peer) && (is_shared || self.is_substitute(*peer))
+            }));
+            holders.peers.extend(siblings);
+        }
+        holders
+    }
+
+    fn list_possible_issuers(&self, nonce: &ChildNonce) -> Holders {
         let (likely_peer, child_id) = (self.find_holder(nonce), self[nonce.peer].child);
         let mut peers = vec![likely_peer];
         if self.assess_candidate(likely_peer, nonce) > Candidacy::Unidentified {
@@ -161,10 +190,8 @@ impl ReplicaSet {
 
     /// Returns whether the answer of `peer` alone decides that it has lost the reserved `nonce`.
     pub(super) fn is_only_holder(&self, peer: PeerId, nonce: &ChildNonce) -> bool {
-        self.assess_candidate(peer, nonce) > Candidacy::Unidentified || {
-            let Holders { peers, is_exhaustive } = self.list_holders(nonce);
-            is_exhaustive && peers == [peer]
-        }
+        let Holders { peers, is_exhaustive } = self.list_holders(nonce);
+        is_exhaustive && peers == [peer]
     }
 
     /// Fails unless the replica of the reserved `nonce` may know its ID, and can be asked to sign. A silence is a
@@ -177,11 +204,24 @@ impl ReplicaSet {
         );
         if may_know_id && self[nonce.peer].is_connected() && !is_silent(&nonce.peer) {
             Ok(())
-        } else if self.list_holders(nonce).peers.iter().all(is_silent) {
+        } else if self.list_possible_issuers(nonce).peers.iter().all(is_silent) {
             Err(explain_silent_holder(self, nonce.peer))
         } else {
             Err(explain_closed_link(self, nonce.peer))
         }
+    }
+
+    /// Returns whether `peer` can be asked to sign with a reserved nonce that it has not issued.
+    pub(super) fn is_substitute(&self, peer: PeerId) -> bool {
+        self[peer].is_connected() && self[peer].supports(SUBSTITUTION) && !self.is_silent(peer)
+    }
+
+    /// Returns whether a sibling of `peer` that is not among `declined_peers` may sign with its reserved nonces.
+    pub(super) fn has_substitute(&self, peer: PeerId, declined_peers: &[PeerId]) -> bool {
+        self[peer].supports(SUBSTITUTION)
+            && self.get_child(peer).peers.iter().any(|other| {
+                *other != peer && !declined_peers.contains(other) && self.is_substitute(*other)
+            })
     }
 
     /// Returns whether a replica of `child_id` answers that a reserved nonce is lost once that has signed.

@@ -62,6 +62,8 @@ impl Reply {
 pub struct Signed {
     pub(super) nonces: Vec<ChildNonce>,
     pub(super) replies: Vec<(PeerId, Reply)>,
+    /// The replicas that lack a reserved nonce.
+    pub(super) declined_peers: Vec<PeerId>,
 }
 
 impl Signed {

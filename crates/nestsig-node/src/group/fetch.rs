@@ -15,6 +15,12 @@ use crate::parents::Fetch;
 
 impl Group {
     pub(super) fn start_fetch(&mut self, now: Instant, fetch: Box<Fetch>) {
+        if fetch.accepts_cached
+            && let Some(aggregate) = self.parents.get_queried_nonce(&fetch.query)
+        {
+            let contribution = aggregate.nonce.contribution();
+            return self.parents.send_fetched_nonce(now, fetch.query, &contribution);
+        }
         if let Some(failure) = self.failed_fetches.find_result(now, &fetch.get_key()) {
             return self.fail_fetch(now, *fetch, failure);
         }

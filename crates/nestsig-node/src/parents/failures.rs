@@ -134,7 +134,8 @@ impl<T> Parents<T> {
     }
 
     /// Answers that the nonce of `query` cannot sign now or, if it `is_loss`, ever. A trace or a
-    /// session's fetch gets a report of `finding`, followed by the child's report `inner`. Another fetch gets it only for a loss.
+    /// session's fetch gets a report of `finding`, followed by the child's report `inner`. Another fetch gets it only for a loss,
+    /// and a FetchAndSign never.
     pub(crate) fn fail_query(
         &mut self,
         now: Instant,
@@ -145,7 +146,8 @@ impl<T> Parents<T> {
         inner: Option<Report>,
     ) {
         let Query { header, link, deadline, .. } = query;
-        let Some(header) = header.filter(|_| is_loss || query.accepts_failure) else {
+        let has_report = query.signing.is_none() && (is_loss || query.accepts_failure);
+        let Some(header) = header.filter(|_| has_report) else {
             let state = if is_loss { NonceState::Lost } else { NonceState::Unknown };
             return self.send_nonce_state(now, query, state);
         };

@@ -1,6 +1,8 @@
 //! Answers a parent that asks for a reservation by the attempt ID of its commit request.
 //!
 //! A fetch creates no nonce. A group may create an entry for the aggregate that it rebuilds from its children.
+//!
+//! A FetchAndSign reaches the node as a fetch. If that finds the expected nonce, it continues as a Sign with the node's own ID.
 
 use std::time::Instant;
 
@@ -8,11 +10,15 @@ use nestsig_musig::Contribution;
 use nestsig_wire::listing::Label;
 use nestsig_wire::machine::LinkId;
 use nestsig_wire::report::Reason;
-use nestsig_wire::{AttemptId, ChildRecord, FetchRequest, NonceState, RequestHeader};
+use nestsig_wire::reservation_id::get_attempt_family;
+use nestsig_wire::{
+    AttemptId, ChildRecord, FetchAndSignRequest, FetchRequest, NonceState, RequestHeader,
+    SignRequest,
+};
 
 use super::listing::LabelEntry;
 use super::quota::Account;
-use super::{ParentItem, Parents, Query};
+use super::{ParentItem, Parents, Query, Request, RequestKey};
 use crate::fanout::FetchTarget;
 
 /// An admitted fetch.
@@ -21,6 +27,8 @@ use crate::fanout::FetchTarget;
 pub struct Fetch {
     /// Its header, and the node's entry for the reservation if that exists.
     pub query: Query,
+    /// Whether a group's entry suffices as the answer.
+    pub(crate) accepts_cached: bool,
     reservation_id: AttemptId,
     awaits_holders: bool,
     label: Option<Label>,
@@ -39,14 +47,37 @@ impl Fetch {
 }
 
 impl<T> Parents<T> {
+    pub(super) fn admit_fetch_and_sign(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        mut signing: Box<FetchAndSignRequest>,
+        is_overloaded: bool,
+    ) {
+        let SignRequest { header, nonce_id: reservation_id, .. } = signing.request;
+        let key = RequestKey { link, request_id: header.request_id };
+        self.fetching_signings.insert((get_attempt_family(&reservation_id), key));
+        let label = signing.label.take();
+        let request = FetchRequest {
+            header,
+            reservation_id,
+            awaits_holders: false,
+            accepts_cached: true,
+            label,
+        };
+        self.admit_fetch(now, link, request, Some(signing), is_overloaded)
+    }
+
     pub(super) fn admit_fetch(
         &mut self,
         now: Instant,
         link_id: LinkId,
         request: FetchRequest,
+        signing: Option<Box<FetchAndSignRequest>>,
         is_overloaded: bool,
     ) {
-        let FetchRequest { header, reservation_id, awaits_holders, label } = request;
+        let FetchRequest { header, reservation_id, awaits_holders, accepts_cached, label } =
+            request;
         let commit_header = RequestHeader { attempt_id: reservation_id, ..header };
         let account =
             self.quotas.select_share(self.links[&link_id].get_account(true), &commit_header);
@@ -55,6 +86,7 @@ impl<T> Parents<T> {
         let key = (account.parent_index, nonce_id.unwrap_or(reservation_id));
         let query = Query {
             accepts_failure: awaits_holders,
+            signing,
             ..Query::from_header(now, link_id, header, key)
         };
         if is_overloaded {
@@ -64,7 +96,7 @@ impl<T> Parents<T> {
         if nonce_id.is_none() && self.check_request(link_id, &header, true, false).is_err() {
             return self.reject_query(now, query, Reason::Refused);
         }
-        let fetch = Fetch { query, reservation_id, awaits_holders, label, account };
+        let fetch = Fetch { query, accepts_cached, reservation_id, awaits_holders, label, account };
         self.items.push_back(ParentItem::Fetch(Box::new(fetch)));
     }
 
@@ -75,7 +107,17 @@ impl<T> Parents<T> {
             reservation_id: fetch.reservation_id,
             label,
             awaits_holders: fetch.awaits_holders,
+            accepts_cached: fetch.accepts_cached,
         }
+    }
+
+    /// Returns the reservation that `request` signs with, as a group's children know it.
+    pub(crate) fn create_signing_target(&self, request: &Request) -> Option<FetchTarget> {
+        let (reservation_id, label) = self.reserved.get_name(&request.reservation?)?;
+        Some(FetchTarget::for_signing(
+            reservation_id,
+            self.create_child_label(request.account, label),
+        ))
     }
 
     /// Returns what the node keeps for the reservation of `fetch`, whose entry may have been created since its arrival.
@@ -105,10 +147,13 @@ impl<T> Parents<T> {
             return self.send_nonce_state(now, query, NonceState::Unknown);
         }
         self.quotas.acquire(account);
-        // The parent may have no entry of its own, so no open link keeps this one from being listed.
-        let label = label.map(|label| LabelEntry { label, link: None });
+        // Only the sender of a FetchAndSign is sure to have an entry of its own, and so to forward a cancellation.
+        let link = self.end_fetch(&query).then_some(query.link);
+        let label = label.map(|label| LabelEntry { label, link });
         query.key.1 = self.insert_reserved_nonce(account, reservation_id, label, value);
-        self.announce_listed_entry(now, account);
+        if link.is_none_or(|link| !self.links.contains_key(&link)) {
+            self.announce_listed_entry(now, account);
+        }
         self.send_fetched_nonce(now, query, contribution);
     }
 
@@ -119,6 +164,16 @@ impl<T> Parents<T> {
         contribution: &Contribution,
     ) {
         let (nonce, digest) = (contribution.nonce.to_uncompressed(), contribution.digest);
+        self.end_fetch(&query);
+        if let Some(signing) = query.signing {
+            if (signing.nonce, signing.digest) != (nonce, digest) {
+                let query = Query { signing: None, ..query };
+                return self.send_nonce_state(now, query, NonceState::Lost);
+            }
+            let mut request = SignRequest { nonce_id: query.key.1, ..signing.request };
+            request.header.timeout = query.deadline - now;
+            return self.admit_signing(now, query.link, request, false);
+        }
         let reply = ChildRecord::Nonce {
             request_id: query.request_id,
             nonce_id: query.key.1,
@@ -126,5 +181,25 @@ impl<T> Parents<T> {
             digest,
         };
         self.send_reply(now, query.link, query.deadline, &reply);
+    }
+
+    /// Returns whether `query` is that of a FetchAndSign whose reservation was not cancelled since its arrival.
+    pub(super) fn end_fetch(&mut self, query: &Query) -> bool {
+        query.signing.as_ref().is_some_and(|signing| {
+            let key = RequestKey { link: query.link, request_id: query.request_id };
+            self.fetching_signings.remove(&(get_attempt_family(&signing.request.nonce_id), key))
+        })
+    }
+
+    pub(super) fn cancel_fetching_signings(&mut self, attempt_id: &AttemptId) {
+        let [first, last] = [0, u64::MAX].map(|id| {
+            (get_attempt_family(attempt_id), RequestKey { link: LinkId(id), request_id: id })
+        });
+        self.fetching_signings.extract_if(first..=last, |_| true).for_each(drop);
+    }
+
+    /// Returns whether a fetch has become a signing request since the node took its items.
+    pub(crate) fn has_fetched_signing(&self) -> bool {
+        self.items.iter().any(|item| matches!(item, ParentItem::SignReserved { .. }))
     }
 }

@@ -49,6 +49,10 @@ impl LabelIndex {
         self.entries.insert(key, entry);
     }
 
+    pub(super) fn get_label(&self, key: &LabelKey) -> Option<&Label> {
+        Some(&self.entries.get(key)?.label)
+    }
+
     pub(super) fn remove(&mut self, key: &LabelKey) {
         if let Some(LabelEntry { link, .. }) = self.entries.remove(key)
             && let Some(count) = self.counts.get_mut(&link)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use nestsig_wire::listing::Label;
 use nestsig_wire::reservation_id::get_attempt_number;
 use nestsig_wire::{AttemptId, NonceId};
 use slab::Slab;
@@ -55,6 +56,16 @@ impl<T> ReservedNonces<T> {
     ) -> Option<&mut Entry<T>> {
         let index = *self.indexes.get(*parent_index)?.get(nonce_id)?;
         self.values.get_mut(index as usize)
+    }
+
+    /// Returns the attempt ID and the label of a nonce.
+    pub(super) fn get_name(
+        &self,
+        (parent_index, nonce_id): &ReservationKey,
+    ) -> Option<(AttemptId, Option<&Label>)> {
+        let index = *self.indexes.get(*parent_index)?.get(nonce_id)?;
+        let attempt_id = self.values.get(index as usize)?.attempt_id;
+        Some((attempt_id, self.labels.get_label(&(*parent_index as u32, attempt_id, index))))
     }
 
     pub(super) fn get_labels(&self) -> &LabelIndex {

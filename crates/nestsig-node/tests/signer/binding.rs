@@ -10,7 +10,9 @@ use nestsig_node::signer::{Approval, AuditDecision, Policy};
 use nestsig_wire::machine::LinkId;
 use nestsig_wire::report::{Reason, is_blank_report};
 use nestsig_wire::reservation_id::{create_reservation_attempt, get_attempt_family};
-use nestsig_wire::{ChildRecord, NonceState, ParentRecord, RequestHeader, SignRequest};
+use nestsig_wire::{
+    ChildRecord, FetchAndSignRequest, NonceState, ParentRecord, RequestHeader, SignRequest,
+};
 
 use crate::network::*;
 
@@ -356,4 +358,44 @@ fn kept_reply_gets_a_new_audit_line_after_a_refused_repeat() {
         let decision = &network.audit_entries.last().unwrap().decision;
         assert_eq!(*decision == AuditDecision::Signed, !is_frozen);
     }
+}
+
+#[test]
+fn fetch_and_sign_is_answered_in_every_way_that_a_group_does() {
+    let mut network = start_with_policy(Some(APPROVER_TIMEOUT), 0);
+    let header = network.create_header();
+    network.send_records(&[ParentRecord::Commit { header, is_reserved: true }]);
+    let Some(Reply::Nonce(nonce)) = network.get_reply(header.request_id) else {
+        panic!("expected a nonce")
+    };
+    let original = network.create_sign_request(nonce, create_counterparty_selector());
+    type Edit = fn(&mut FetchAndSignRequest);
+    let cases: [(Edit, _, _); _] = [
+        (|edited| edited.request.nonce_id[0] ^= 1, None, Reply::State(NonceState::Lost)),
+        (|edited| edited.nonce.rotate_left(64), None, Reply::State(NonceState::Lost)),
+        (|edited| edited.digest[0] ^= 1, None, Reply::State(NonceState::Lost)),
+        (|edited| edited.request.header.tree_key = [2; _], None, Reply::State(NonceState::Unknown)),
+        (|_| {}, Some(Approval::Unavailable), UNAVAILABLE),
+        (|_| {}, Some(Approval::Approved), Reply::Signed),
+        (|edited| edited.request.context.message = "other".into(), None, CONFLICT),
+        (|_| {}, None, Reply::Signed),
+    ];
+    for (index, (edit_request, approval, expected)) in cases.into_iter().enumerate() {
+        let mut fetching = FetchAndSignRequest {
+            nonce: nonce.contribution.nonce.to_uncompressed(),
+            digest: nonce.contribution.digest,
+            label: None,
+            request: SignRequest {
+                nonce_id: header.attempt_id,
+                ..network.create_repeat(&original)
+            },
+        };
+        edit_request(&mut fetching);
+        let request_id = fetching.request.header.request_id;
+        network.send_records(&[ParentRecord::FetchAndSign(Box::new(fetching))]);
+        approval.into_iter().for_each(|approval| answer_latest_call(&mut network, approval));
+        assert_eq!(network.get_reply(request_id), Some(expected), "case {index}");
+    }
+    assert_eq!(count_signatures(&network), 1.0);
+    assert_eq!(read_metric(&network.signer, "parent_requests", ""), 0.0);
 }

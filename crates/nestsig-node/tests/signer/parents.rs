@@ -306,7 +306,13 @@ fn signer_can_fail_commits_in_every_way_that_a_group_does() {
 fn signer_can_fail_a_fetch_for_good_as_a_group_does() {
     let mut network = Network::start();
     let header = RequestHeader { tree_key: [2; 33], ..network.create_header() };
-    let fetch = FetchRequest { header, reservation_id: [1; 16], awaits_holders: true, label: None };
+    let fetch = FetchRequest {
+        header,
+        reservation_id: [1; 16],
+        awaits_holders: true,
+        accepts_cached: false,
+        label: None,
+    };
     assert_eq!(get_failure_flags(&mut network, ParentRecord::Fetch(fetch)), Some((false, false)));
 }
 
@@ -319,6 +325,7 @@ fn losses_under_one_attempt_id_get_several_reports_as_at_a_group() {
             header,
             reservation_id: [byte; 16],
             awaits_holders: true,
+            accepts_cached: false,
             label: None,
         })]);
     }

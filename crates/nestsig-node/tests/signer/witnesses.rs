@@ -143,6 +143,7 @@ fn long_pause_of_the_only_witness_drops_requests_and_keeps_reserved_nonces() {
         header,
         reservation_id,
         awaits_holders: true,
+        accepts_cached: false,
         label: None,
     })]);
     assert_eq!(

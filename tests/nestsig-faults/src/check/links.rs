@@ -11,6 +11,7 @@ use super::{Check, Report};
 
 /// The request ID, the timeout, the attempt ID and the tree's key.
 const HEADER_SIZE: usize = 61;
+const REPLICATED_CAPABILITY: u64 = 1 << 43;
 
 /// The types of records that a signer or group sends to its parent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -56,6 +57,10 @@ pub(super) struct ProcessState {
     used_nonces: HashMap<u128, Option<[u8; 32]>>,
     /// The digest of the reply that issued each reserved nonce.
     reserved_nonces: HashMap<u128, [u8; 32]>,
+    /// Whether it has announced that it shares its reservations, and so may hold those of other processes.
+    is_replicated: bool,
+    /// The prefix of each reserved nonce.
+    reserved_prefixes: HashMap<u128, u64>,
     /// The reserved nonces that a signing request has bound, and that no release has named.
     bound_nonce_ids: HashSet<u128>,
     /// The link and request ID of each unanswered request for a new reserved nonce.
@@ -64,6 +69,8 @@ pub(super) struct ProcessState {
     fetch_requests: HashSet<(u64, u64)>,
     /// By link and request ID, the nonce of each unanswered request that may get a partial signature.
     pending_requests: HashMap<(u64, u64), u128>,
+    /// By link and request ID, the prefix of the nonce that each unanswered `FetchAndSign` expects.
+    fetching_signings: HashMap<(u64, u64), u64>,
     /// The digest of the partial signature or nonce that answered each link and request ID.
     replies: HashMap<(u64, u64), [u8; 32]>,
     /// The unanswered `Repeat` records for each link and request ID.
@@ -104,6 +111,8 @@ pub(super) struct NodeState {
     pub(super) report: Report,
     /// 64 bits of each nonce's first point. 20 million nonces collide with probability 10^-5.
     pub(super) nonce_prefixes: HashSet<u64>,
+    /// By the prefix of a signer's reserved nonce, the prefix of the first partial signature from any process.
+    reserved_signatures: HashMap<u64, u128>,
 }
 
 impl NodeState {
@@ -129,9 +138,7 @@ impl NodeState {
                     let (request_id, nonce_id) = if record_type == 20 {
                         delta_base.read_sign_delta(&mut frame)?
                     } else {
-                        let hint_size = 64 * usize::from(record_type.saturating_sub(9));
-                        frame = frame.get(hint_size..).context("the hint is truncated")?;
-                        read_sign_request(&mut frame)?
+                        read_sign_request(record_type, &mut frame)?
                     };
                     self.traffic.sign_request_count += 1;
                     let is_first_use = process.unused_nonce_ids.remove(&nonce_id);
@@ -165,6 +172,16 @@ impl NodeState {
                     frame.try_get_u32()? as usize
                 }
                 17 => 45,
+                21 => 2,
+                22 => {
+                    let prefix = take_bytes(&mut frame, 160)?.get_u64();
+                    let label_size = frame.try_get_u32()? as usize;
+                    take_bytes(&mut frame, label_size)?;
+                    let (request_id, _) = read_sign_request(frame.try_get_u8()?, &mut frame)?;
+                    self.traffic.sign_request_count += 1;
+                    process.fetching_signings.insert((link, request_id), prefix);
+                    0
+                }
                 _ => bail!("parent record type {record_type} is not documented"),
             };
             take_bytes(&mut frame, remaining_size)?;
@@ -211,12 +228,13 @@ impl NodeState {
                 ChildRecordType::Nonce => {
                     let reply = fields;
                     let (nonce_id, prefix) = (fields.get_u128(), fields.get_u64());
-                    // Only a group rebuilds a nonce, under a new ID.
-                    let may_issue = !is_fetched || !self.is_signer;
+                    // A group rebuilds a nonce under a new ID, and so does a signer that shares it.
+                    let may_rebuild = !self.is_signer || is_fetched && process.is_replicated;
+                    let may_issue = !is_fetched || may_rebuild;
                     let is_new = may_issue
                         && !process.used_nonces.contains_key(&nonce_id)
                         && process.unused_nonce_ids.insert(nonce_id)
-                        && (!self.is_signer || self.nonce_prefixes.insert(prefix));
+                        && (may_rebuild || self.nonce_prefixes.insert(prefix));
                     if !is_new {
                         let description = format!(
                             "nonce {prefix:016x} or its ID {nonce_id:032x} was issued before, or by a signer for a Fetch"
@@ -225,7 +243,12 @@ impl NodeState {
                     }
                     if is_fetched || process.reserve_requests.remove(&request) {
                         process.reserved_nonces.insert(nonce_id, Sha256::digest(reply).into());
+                        process.reserved_prefixes.insert(nonce_id, prefix);
                     }
+                }
+                ChildRecordType::Announcement => {
+                    let capabilities = request_id;
+                    process.is_replicated |= capabilities & REPLICATED_CAPABILITY != 0;
                 }
                 ChildRecordType::Failure => {
                     process.reserve_requests.remove(&request);
@@ -236,6 +259,18 @@ impl NodeState {
                         process.used_nonces.remove(&nonce_id);
                     }
                 }
+                ChildRecordType::PartialSignature
+                    if let Some(prefix) = process.fetching_signings.remove(&request) =>
+                {
+                    let signature = fields.get_u128();
+                    if self.is_signer
+                        && *self.reserved_signatures.entry(prefix).or_insert(signature) != signature
+                    {
+                        let description =
+                            format!("fetched nonce {prefix:016x} has another partial signature");
+                        self.report.add_violation(Check::NonceReuse, description);
+                    }
+                }
                 ChildRecordType::PartialSignature => {
                     let nonce_id = process.pending_requests.remove(&request);
                     if !nonce_id.is_some_and(|nonce_id| process.record_signature(nonce_id, fields))
@@ -243,6 +278,16 @@ impl NodeState {
                         let description = format!(
                             "request {request_id} on link {link} was signed with a used or unknown nonce"
                         );
+                        self.report.add_violation(Check::NonceReuse, description);
+                    } else if self.is_signer
+                        && let Some(prefix) =
+                            nonce_id.and_then(|id| process.reserved_prefixes.get(&id))
+                        && let signature = fields.get_u128()
+                        && *self.reserved_signatures.entry(*prefix).or_insert(signature)
+                            != signature
+                    {
+                        let description =
+                            format!("nonce {prefix:016x} has another partial signature");
                         self.report.add_violation(Check::NonceReuse, description);
                     }
                 }
@@ -266,7 +311,9 @@ fn measure_page(mut frame: &[u8]) -> Result<usize> {
 }
 
 /// Returns the request ID and the nonce ID.
-fn read_sign_request(frame: &mut &[u8]) -> Result<(u64, u128)> {
+fn read_sign_request(record_type: u8, frame: &mut &[u8]) -> Result<(u64, u128)> {
+    // The hint and the root point.
+    take_bytes(frame, 64 * usize::from(record_type.saturating_sub(9)))?;
     let request_id = take_bytes(frame, HEADER_SIZE)?.get_u64();
     let nonce_id = frame.try_get_u128()?;
     skip_selector(frame)?;

@@ -137,8 +137,8 @@ impl Simulation {
         let (Role::Coordinator, Output::Send(_, frame)) = (self.processes[id].role, output) else {
             return;
         };
-        for record in decode_frame(frame.clone()).flatten() {
-            if let ParentRecord::Sign(request) = record
+        for mut record in decode_frame::<ParentRecord>(frame.clone()).flatten() {
+            if let Some(request) = record.get_sign_request_mut()
                 && request.context.selector.counterparty.is_some()
             {
                 let attempts = &mut self.checkers.traffic.first_attempts;

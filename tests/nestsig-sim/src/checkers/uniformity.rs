@@ -94,6 +94,9 @@ impl ParentViews {
                 }
                 ParentRecord::Sign(request) => (request.header.request_id, "sign"),
                 ParentRecord::Fetch(request) => (request.header.request_id, "fetch"),
+                ParentRecord::FetchAndSign(fetching) => {
+                    (fetching.request.header.request_id, "fetch and sign")
+                }
                 ParentRecord::Trace { header } => (header.request_id, "trace"),
                 ParentRecord::Query { request_id, .. } => (request_id, "query"),
                 _ => continue,

@@ -111,8 +111,8 @@ impl Simulation {
                     (Socket::Outbound(peer), frame)
                 }
                 Input::Event(Event::InboundFrame { link, frame }) => {
-                    let frame = rewrite_frame(&frame, |mut record| {
-                        if let ParentRecord::Sign(request) = &mut record
+                    let frame = rewrite_frame(&frame, |mut record: ParentRecord| {
+                        if let Some(request) = record.get_sign_request_mut()
                             && self.rng.random()
                         {
                             self.alter_request(request);

@@ -66,8 +66,8 @@ impl Simulation {
         if !is_affected || !is_well_formed::<ParentRecord>(&frame) {
             return frame;
         }
-        rewrite_frame(&frame, |mut record| {
-            let ParentRecord::Sign(request) = &mut record else { return vec![record] };
+        rewrite_frame(&frame, |mut record: ParentRecord| {
+            let Some(request) = record.get_sign_request_mut() else { return vec![record] };
             if has_zero_timeouts {
                 request.header.timeout = Duration::ZERO;
             }

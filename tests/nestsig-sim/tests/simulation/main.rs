@@ -31,4 +31,5 @@ mod spare_capacity;
 mod store_history;
 mod stored_facts;
 mod striping;
+mod substitutes;
 mod support;

@@ -4,7 +4,12 @@ use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
 
 /// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
 /// `signer_can_fail_commits_in_every_way_that_a_group_does`.
-const RARE_SIGNER_SHAPES: [RecordShape; 13] = [
+const RARE_SIGNER_SHAPES: [RecordShape; 17] = [
+    // `fetch_and_sign_is_answered_in_every_way_that_a_group_does`
+    ("fetch and sign", "final failure"),
+    ("fetch and sign", "retryable failure"),
+    ("fetch and sign", "signature"),
+    ("fetch and sign", "unknown"),
     ("fetch", "final failure"),
     ("fetch", "loss"),
     ("fetch", "retryable failure"),

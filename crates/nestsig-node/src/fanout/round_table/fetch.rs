@@ -19,6 +19,7 @@ use nestsig_wire::{AttemptId, Capabilities, FetchRequest, NonceState, ParentReco
 use super::{Children, Round, RoundKind, RoundTable, create_request_header};
 use crate::fanout::blame::blame_silent_holder;
 use crate::fanout::holders::Holders;
+use crate::fanout::replica::Health;
 use crate::fanout::round::Reply;
 use crate::fanout::{ChildId, ChildNonce, Fault, Outcome, ReplicaSet, RoundHeader};
 
@@ -31,6 +32,15 @@ pub struct FetchTarget {
     pub label: Option<Label>,
     /// Whether the round waits for a holder that is silent or disconnected, if no substitute has its part.
     pub awaits_holders: bool,
+    /// Whether a signing request follows, which shows by itself that the parts below a group's entry exist.
+    pub accepts_cached: bool,
+}
+
+impl FetchTarget {
+    /// Describes a reservation to the substitutes of a signing round.
+    pub fn for_signing(reservation_id: AttemptId, label: Option<Label>) -> Self {
+        Self { reservation_id, label, awaits_holders: false, accepts_cached: true }
+    }
 }
 
 /// What the owner knows of the parts.
@@ -71,7 +81,12 @@ pub(super) enum Answer {
 }
 
 impl Search {
-    fn new(replicas: &ReplicaSet, child_id: ChildId, known: Option<&ChildNonce>) -> Self {
+    fn new(
+        now: Instant,
+        replicas: &ReplicaSet,
+        child_id: ChildId,
+        known: Option<&ChildNonce>,
+    ) -> Self {
         let peers = replicas.get_peers(child_id);
         let holders = match known {
             Some(nonce) => replicas.list_holders(nonce),
@@ -84,7 +99,9 @@ impl Search {
         };
         let substitutes = peers.iter().copied().filter(is_substitute);
         let mut candidates = Vec::from_iter(holders.peers.iter().copied().chain(substitutes));
-        candidates.sort_by_key(|peer| !is_responsive(replicas, *peer));
+        candidates.sort_by_key(|peer| {
+            (!is_responsive(replicas, *peer), !is_punctual(now, replicas, *peer))
+        });
         let known = known.map(ChildNonce::copy_reserved);
         Self {
             known,
@@ -113,6 +130,12 @@ fn is_responsive(replicas: &ReplicaSet, peer: PeerId) -> bool {
     replicas[peer].is_connected() && !replicas.is_silent(peer)
 }
 
+/// Returns whether `peer` is responsive, and has not even missed a heartbeat.
+fn is_punctual(now: Instant, replicas: &ReplicaSet, peer: PeerId) -> bool {
+    is_responsive(replicas, peer)
+        && !matches!(replicas[peer].get_health(now), Health::Unresponsive | Health::Silent)
+}
+
 impl<T> RoundTable<T> {
     pub(in crate::fanout) fn start_fetch(
         &mut self,
@@ -124,24 +147,22 @@ impl<T> RoundTable<T> {
         state: T,
     ) {
         let replicas = &children.replicas;
-        let searches = match parts {
-            KnownParts::All(nonces) => Vec::from_iter(
-                nonces
-                    .iter()
-                    .map(|nonce| Search::new(replicas, replicas[nonce.peer].child, Some(nonce))),
-            ),
-            KnownParts::None(child_ids) => Vec::from_iter(
-                child_ids.iter().map(|child_id| Search::new(replicas, *child_id, None)),
-            ),
-        };
+        let searches =
+            match parts {
+                KnownParts::All(nonces) => Vec::from_iter(nonces.iter().map(|nonce| {
+                    Search::new(now, replicas, replicas[nonce.peer].child, Some(nonce))
+                })),
+                KnownParts::None(child_ids) => Vec::from_iter(
+                    child_ids.iter().map(|child_id| Search::new(now, replicas, *child_id, None)),
+                ),
+            };
         let first_peers =
             searches.iter().map(|search| Some((*search.candidates.front()?, Reply::Pending)));
         let Some(replies) = first_peers.collect::<Option<Vec<_>>>() else {
             return self.finished_rounds.push_back((state, Outcome::Queried(NonceState::Unknown)));
         };
-        // Without an entry, every replica below may be asked. After a loss of all parts, one child's search suffices.
-        let search_count = if searches[0].known.is_some() { searches.len() } else { 1 };
-        let kind = RoundKind::Fetch(Box::new(Fetch { header, target, searches }));
+        let fetch = Box::new(Fetch { header, target, searches });
+        let (search_count, kind) = (fetch.count_initial_searches(), RoundKind::Fetch(fetch));
         let (round_id, _) = self.insert_round(now, replicas, header.deadline, replies, kind, state);
         (0..search_count).for_each(|index| self.start_search(now, children, round_id, index));
     }
@@ -195,23 +216,20 @@ impl<T> RoundTable<T> {
         self.ask_next_replica(now, children, round_id, index)
     }
 
-    /// Makes each search that waits for a silent replica ask the next one.
-    pub(in crate::fanout) fn skip_silent_replicas(
-        &mut self,
-        now: Instant,
-        children: &mut Children,
-    ) {
+    /// Makes each search that waits for an unresponsive replica ask the next one.
+    pub(super) fn skip_unresponsive_replicas(&mut self, now: Instant, children: &mut Children) {
         let mut skipped = Vec::new();
         for (round_id, round) in &mut self.rounds {
             let RoundKind::Fetch(fetch) = &mut round.kind else { continue };
             for (index, (search, (peer, reply))) in
                 fetch.searches.iter_mut().zip(&round.replies).enumerate()
             {
-                let next_peer = search
-                    .candidates
-                    .front()
-                    .filter(|next| is_responsive(&children.replicas, **next));
-                if reply.is_missing() && children.replicas.is_silent(*peer) && next_peer.is_some() {
+                let is_punctual = |peer: &PeerId| is_punctual(now, &children.replicas, *peer);
+                // A search that has not started has its first replica as the next one.
+                if reply.is_missing()
+                    && !is_punctual(peer)
+                    && search.candidates.front().is_some_and(is_punctual)
+                {
                     search.candidates.push_back(*peer);
                     skipped.push((*round_id, index));
                 }
@@ -264,12 +282,21 @@ impl<T> RoundTable<T> {
         round.replies[index].0 = peer;
         let timeout = round.child_timeout.saturating_sub(now - round.started_at);
         let header = create_request_header(round_id, timeout, fetch.header);
-        let FetchTarget { reservation_id, label, awaits_holders } = fetch.target.clone();
+        let FetchTarget { reservation_id, label, awaits_holders, accepts_cached } =
+            fetch.target.clone();
+        let accepts_cached =
+            accepts_cached && replicas[peer].supports(Capabilities::FETCH_AND_SIGN);
         let record = match &search.known {
             // The round then ends when a link of this child opens.
             _ if !replicas[peer].is_connected() => return,
             _ if replicas[peer].supports(Capabilities::FETCH) => {
-                ParentRecord::Fetch(FetchRequest { header, reservation_id, awaits_holders, label })
+                ParentRecord::Fetch(FetchRequest {
+                    header,
+                    reservation_id,
+                    awaits_holders,
+                    accepts_cached,
+                    label,
+                })
             }
             Some(known) => {
                 ParentRecord::Query { request_id: round_id, timeout, nonce_id: known.id }
@@ -307,11 +334,8 @@ impl<T> RoundTable<T> {
     ) {
         let Some(round) = self.rounds.get_mut(&round_id) else { return };
         let RoundKind::Fetch(fetch) = &round.kind else { return };
-        let unstarted_indexes = if index == 0 && fetch.searches[0].known.is_none() {
-            1..fetch.searches.len()
-        } else {
-            0..0
-        };
+        let unstarted_indexes =
+            if index == 0 { fetch.count_initial_searches()..fetch.searches.len() } else { 0..0 };
         round.replies[index].1 = reply;
         round.missing_count -= 1;
         if round.missing_count == 0 {
@@ -322,6 +346,13 @@ impl<T> RoundTable<T> {
 }
 
 impl Fetch {
+    /// Without an entry, every replica below may be asked. After a loss of all parts, one child's search suffices.
+    /// A signing request expects no loss, and must not wait for one child after another.
+    fn count_initial_searches(&self) -> usize {
+        let is_parallel = self.searches[0].known.is_some() || self.target.accepts_cached;
+        if is_parallel { self.searches.len() } else { 1 }
+    }
+
     /// Interprets the `state` with which `peer` has answered for the part `index`.
     pub(super) fn interpret_state(
         &self,

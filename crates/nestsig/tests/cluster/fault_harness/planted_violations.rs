@@ -368,6 +368,17 @@ fn plant_capture_violations(options: &CheckOptions) {
         let exchange = [issue_nonce(is_reserved), vec![encode_sign(2)], first_records, repeat];
         assert_eq!(check_exchange(&exchange.concat()), expected);
     }
+    // A FetchAndSign names its nonce by value.
+    let fetch_and_sign = [&[22][..], &[7; 160], &[0; 4], &encode_sign(3).1].concat();
+    for (signature_byte, expected) in [(1, &[][..]), (2, &[Check::NonceReuse])] {
+        let requests = vec![
+            encode_sign(2),
+            encode_reply(3, 2, &[1; 32]),
+            (CaptureKind::Received, fetch_and_sign.clone()),
+            encode_reply(3, 3, &[signature_byte; 32]),
+        ];
+        assert_eq!(check_exchange(&[issue_nonce(true), requests].concat()), expected);
+    }
     // A signer answers only a Fetch with an earlier nonce, and only with a reserved one under its first ID.
     let (fetch, commit) = (encode_request(15, 2, &[0; 21]), encode_request(3, 2, &[1]));
     for (is_reserved, request, id_byte, nonce_byte, expected) in [
