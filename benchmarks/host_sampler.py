@@ -28,7 +28,7 @@ CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "ste
 METRIC_PATTERN = re.compile(
     r"^nestsig_((?:sampled_|child_reply|child_latency|pool_depth|link_|store_sync|raft_|attempts"
     r"|sessions_total|signer_requests|signer_nonces_total|issued_nonces|withdrawals|repeats"
-    r"|admi|waiting_calls|parent_requests|child_stripes|links_closed"
+    r"|admi|waiting_calls|parent_requests|child_stripes|child_share|hedges|links_closed"
     r"|lost_reservations|reconcil)\S*) (\S+)$",
     re.MULTILINE,
 )

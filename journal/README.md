@@ -71,6 +71,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [store-postgres-encryption](store-postgres-encryption.md) | Erased signatures in dead rows, WAL and archives |
 | [store-chain-rocksdb](store-chain-rocksdb.md) | Links and atomic snapshots in the embedded and the replicated store |
 | [hedging](hedging.md) | Hedging policies, replica choice and batch size |
+| [shedding](shedding.md) | Moving load away from a slow replica, newest-first pools, and hedges that lose |
 | [replica-choice](replica-choice.md) | Which replica issues nonces, stripes, and when nonces are withdrawn |
 | [control](control.md) | Admission, blame and hedging as controllers |
 | [admission](admission.md) | Rejecting only what has waited, and the choice of the window |

@@ -159,4 +159,4 @@ pools, since groups pass on what they have. Raising it would gain at most 36,000
 | Ordinary sessions: p99, ms | 29, 28, 26 | 28, 27, 26 |
 
 The undoing of futile divisions therefore does not catch these. The variant was not kept, because a replica that really lacks capacity at such a rate would get no help
-from its sibling. The rule still has to tell its queue from that of shared cores.
+from its sibling. [Shedding](shedding.md) has since replaced the capacities, the shares by latency and the undoing.

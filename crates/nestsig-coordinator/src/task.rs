@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nestsig_node::control::hedging::HedgeRequest;
+use nestsig_node::control::hedging::{HedgeOutcome, HedgeRequest};
 use nestsig_node::fanout::{ChildId, ChildNonce, Signed};
 use nestsig_records::call::{Answer, CallError, Culprit, Origin, Reservation, ResultLogger};
 use nestsig_records::records::{ReservationRecord, ReservedPart, SessionOutcome};
@@ -129,6 +129,7 @@ pub(crate) enum TreeCommand {
     /// Like `Acquire`, for as many attempts as the hedging budget allows.
     Hedge(Demand, HedgeRequest),
     SetHedgeTimer(Instant),
+    RecordHedge(Arc<Tree>, HedgeOutcome),
     /// Sends an attempt in the slot that was granted for it. Reserved nonces come with the attempt ID of their reservation.
     Send(Box<Attempt>, Vec<ChildNonce>, Option<AttemptId>),
     ReturnNonces(Vec<ChildNonce>),

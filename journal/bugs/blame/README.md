@@ -70,6 +70,7 @@ Culprits, admission, retries and overload.
 - [One flow filled a child's window](slow-approvals-block-other-tree.md)
 - [A slow approver exhausts another signer's rate limit](slow-approver-exhausts-other-rate-limit.md)
 - [An approver of 1 s signs under half of 100 ordinary sessions per second](slow-approver-limits-ordinary-sessions.md)
+- [Load did not follow the replicas' speed](slow-replica-keeps-its-load.md)
 - [A slow standby kept the load from a healthy replica](slow-standby-idles-healthy-replica.md)
 - [A window that was still growing rejected calls](slow-start-rejects-calls.md)
 - [One fast reply in the past stopped the tail probes of an idle tree](stale-minimum-latency-stops-tail-probes.md)

@@ -10,8 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::calls::CallEntry;
 use crate::capacity::Capacity;
 use crate::checkers::Checkers;
-use crate::cluster::{Cluster, ClusterSpec};
+use crate::cluster::{Cluster, ClusterSpec, format_address};
 use crate::driver::Input;
+use crate::io_thread::IoThread;
 use crate::members::{MemberAdapter, StartMembers};
 use crate::network::Network;
 use crate::peer_statuses::StatusExchange;
@@ -70,6 +71,8 @@ pub struct Simulation {
     pub(crate) processes: Vec<Process>,
     /// A process whose name is absent runs any number of jobs at once, at no cost.
     pub(crate) capacities: BTreeMap<String, Capacity>,
+    /// By address. The steps of any other process take no time.
+    pub(crate) io_threads: BTreeMap<String, IoThread>,
     pub(crate) network: Network,
     pub(crate) store: StoreModel,
     /// If present, they replace `store`.
@@ -105,6 +108,7 @@ impl Simulation {
             reference_trees: BTreeMap::new(),
             processes: Vec::new(),
             capacities: BTreeMap::new(),
+            io_threads: BTreeMap::new(),
             network: Network::default(),
             store: StoreModel::default(),
             store_witnesses: StoreWitnesses::default(),
@@ -220,6 +224,14 @@ impl Simulation {
         let processes =
             processes.filter(|process| process.name == name && process.replica == replica);
         processes.map(|process| process.read_metric(metric)).sum()
+    }
+
+    /// Returns the percentage of its pooled nonces that one replica of `name` asks of each replica of its children.
+    pub fn read_shares(&self, name: &str, replica: usize) -> Vec<usize> {
+        let process = &self.processes[self.find_processes(&format_address(name, replica))[0]];
+        let metrics = process.driver.iter().flat_map(|driver| driver.collect_metrics());
+        let shares = metrics.filter(|metric| metric.name == "child_share");
+        shares.map(|metric| (100.0 * metric.value).round() as usize).collect()
     }
 
     /// Runs until `is_done` holds or `timeout` has passed.

@@ -132,6 +132,11 @@ impl Dispatcher {
             TreeCommand::SetHedgeTimer(due_at) => {
                 self.hedge_timers.insert_timer(due_at, Duration::ZERO, id)
             }
+            TreeCommand::RecordHedge(tree, outcome) => {
+                let withdrawn_at =
+                    self.rounds.fanout.replicas().get_withdrawal_time(&tree.child_ids);
+                self.hedging.record_outcome(now, tree.id, outcome, withdrawn_at)
+            }
             TreeCommand::Send(attempt, nonces, reservation_id) => {
                 let SessionRequest { call, tree, origin, .. } = &*attempt.request;
                 let target = reservation_id.zip(call.nonce_id.as_deref()).map(|(id, nonce_id)| {
@@ -465,6 +470,7 @@ impl Dispatcher {
             request.record_flow_stall();
             gap = gap.max(now - opened_at);
         }
+        request.record_withdrawal(self.rounds.fanout.replicas().get_withdrawal_time(child_ids));
         if request.is_probe_behind_queue(self.rounds.fanout.measure_queue_delay(child_ids), gap) {
             return self.deny_slot(applicant.id, Denial::Postponed);
         }

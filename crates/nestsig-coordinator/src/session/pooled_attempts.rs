@@ -103,7 +103,10 @@ impl PooledAttempts {
                 }
             }
             Event::Answered(attempt, signed) => {
-                self.hedge_timer.cancel_request();
+                if let Some(outcome) = self.hedge_timer.record_answer(now, attempt.number) {
+                    commands
+                        .push(TreeCommand::RecordHedge(self.request.tree.clone(), outcome).into());
+                }
                 commands.push(Command::Verify(attempt, signed));
             }
             Event::Verified(outcome) => return Ok(Some(*outcome)),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nestsig_musig::{GroupKey, PublicKey};
 use nestsig_wire::KeyBytes;
@@ -16,6 +16,10 @@ use crate::control::striping::Striping;
 /// The default of [`ChildConfig::heartbeat_timeout`].
 pub const DEFAULT_HEARTBEAT_TIMEOUT: Duration =
     HEARTBEAT_INTERVAL.saturating_mul(SILENT_TICK_COUNT);
+
+/// A withdrawal replaces the pools of every ancestor, which at the rate of several stripes delays more sessions than a
+/// shorter stall does. See `journal/shedding.md`.
+const STRIPED_WITHDRAWAL_DELAY: Duration = Duration::from_millis(150);
 
 /// One child of a group or of a top node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,9 +68,16 @@ pub(super) struct Child {
     pub(super) progress: [Progress; 2],
     /// The replicas whose nonces were withdrawn, until the first replacement arrives.
     pub(super) replaced_peers: BTreeSet<PeerId>,
+    /// When that last happened.
+    pub(super) withdrawn_at: Option<Instant>,
 }
 
 impl Child {
+    /// Returns for how long a replica may sign nothing before a lack of replies withdraws its nonces.
+    pub(super) fn get_withdrawal_delay(&self) -> Duration {
+        if self.striping.is_striped() { STRIPED_WITHDRAWAL_DELAY } else { Duration::ZERO }
+    }
+
     pub(super) fn new(config: &ChildConfig) -> Self {
         Self {
             name: config.name.as_str().into(),
@@ -77,6 +88,7 @@ impl Child {
             striping: Striping::default(),
             progress: Default::default(),
             replaced_peers: BTreeSet::new(),
+            withdrawn_at: None,
         }
     }
 }

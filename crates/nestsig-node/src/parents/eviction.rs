@@ -22,7 +22,7 @@ impl<T> Parents<T> {
             link.send_notice(now, self.epoch, NoticeKind::Lost);
             link.refills.max_pooled_count = Some(limit);
             let account = link.get_account(false);
-            for nonce in link.pooled.drain() {
+            for (_, nonce) in link.pooled.drain() {
                 self.quotas.release(account);
                 self.items.push_back(ParentItem::Released(nonce.value));
             }

@@ -261,3 +261,16 @@ fn extension_from_an_earlier_link_causes_no_conflict() {
     assert!(matches!(delayed, Some(WitnessReply::Extended { .. })), "{delayed:?}");
     assert_eq!([duplicate, different], [delayed, Some(WitnessReply::Conflict { token })]);
 }
+
+#[test]
+fn failover_of_a_draining_signer_changes_its_epoch() {
+    let (mut network, ..) = start_with_paused_witness(false);
+    network.signer.begin_shutdown(network.now);
+    network.send_records(&[ParentRecord::Refill { count: 1, is_urgent: true }]);
+    network.advance_clock(MIN_FAILOVER_TIMEOUT);
+    let epochs = Vec::from_iter(network.iter_records().filter_map(|record| match record {
+        ChildRecord::Notice { epoch, kind: NoticeKind::Draining } => Some(epoch),
+        _ => None,
+    }));
+    assert!(matches!(epochs[..], [first, second] if first != second), "{epochs:?}");
+}

@@ -4,7 +4,7 @@ use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
 
 /// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
 /// `signer_can_fail_commits_in_every_way_that_a_group_does`.
-const RARE_SIGNER_SHAPES: [RecordShape; 17] = [
+const RARE_SIGNER_SHAPES: [RecordShape; 18] = [
     // `fetch_and_sign_is_answered_in_every_way_that_a_group_does`
     ("fetch and sign", "final failure"),
     ("fetch and sign", "retryable failure"),
@@ -17,6 +17,8 @@ const RARE_SIGNER_SHAPES: [RecordShape; 17] = [
     ("commit", "blank failure"),
     ("commit", "final failure"),
     ("commit", "retryable failure"),
+    // `failover_of_a_draining_signer_changes_its_epoch`
+    ("none", "draining notice with a new epoch"),
     ("query", "unknown"),
     ("reservation", "final failure"),
     ("reservation", "retryable failure"),

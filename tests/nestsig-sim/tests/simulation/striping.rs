@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_records::call::{Call, DEFAULT_TIMEOUT};
-use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, Simulation};
+use nestsig_sim::{COORDINATOR, ClusterSpec, Fault, IoThread, Simulation};
 
 use crate::support::*;
 
@@ -99,4 +99,66 @@ fn late_jobs_of_a_replica_that_keeps_up_move_no_load() {
     simulation.inject_fault("leaf", 0, Fault::SlowJobs(Duration::from_millis(10)));
     let percent = measure_standby_share(simulation, 1000, 2000);
     assert!(percent <= 5, "the second replica signed {percent}%");
+}
+
+#[test]
+fn queue_that_both_replicas_share_does_not_divide_the_load_for_long() {
+    let simulation = &mut start_chain(1);
+    run_sessions(simulation, "main", 2000, 1000);
+    for replica in 0..2 {
+        simulation.inject_fault("leaf", replica, Fault::SlowNetwork(Duration::from_millis(80)));
+    }
+    run_sessions(simulation, "main", 2000, 300);
+    (0..2).for_each(|replica| simulation.clear_faults("leaf", replica));
+    run_sessions(simulation, "main", 2000, 2000);
+    let percent = measure_standby_share(simulation, 2000, 1000);
+    assert!(percent <= 5, "the second replica signed {percent}%");
+    for index in 0..20 {
+        let nonce_id = format!("nonce-{index}");
+        let call = Call::ReserveNonce { nonce_id, tree: "main".into(), channel: 0 };
+        simulation.execute_call(call).unwrap();
+    }
+    assert_eq!(read_leaf_metric(simulation, "issued_nonces:reserved"), [20, 0]);
+}
+
+#[test]
+fn unequally_slow_devices_share_the_load_with_few_hedges() {
+    for (rate_per_s, duration_ms, signing_times_us) in
+        [(330, 6000, [8000, 3000]), (330, 6000, [3000, 8000]), (2000, 2000, [660, 660])]
+    {
+        let simulation = &mut start_chain(1);
+        for (replica, time) in signing_times_us.map(Duration::from_micros).into_iter().enumerate() {
+            simulation.inject_fault("leaf", replica, Fault::SerialSigning(time));
+        }
+        run_sessions(simulation, "main", rate_per_s / 2, 1000);
+        let latency = run_successful_sessions(simulation, "main", rate_per_s, duration_ms);
+        let hedge_count = simulation.read_metric(COORDINATOR, "hedges_total");
+        let session_count = (u64::from(rate_per_s) * duration_ms / 1000) as usize;
+        assert!(
+            latency < Duration::from_millis(400) && hedge_count < session_count / 12,
+            "{signing_times_us:?} µs: the slowest session took {latency:?}, with {hedge_count} hedges"
+        );
+    }
+}
+
+#[test]
+fn stripe_of_a_slow_host_moves_to_its_sibling_without_a_withdrawal() {
+    let simulation = &mut start_chain(1);
+    for (replica, steal_share) in [(0, 0.0), (1, 0.7)] {
+        let [frame_cost, record_cost, mean_steal_duration] =
+            [20, 15, 6000].map(Duration::from_micros);
+        let thread = IoThread { frame_cost, record_cost, steal_share, mean_steal_duration };
+        simulation.set_io_thread("leaf", replica, thread);
+    }
+    run_sessions(simulation, "main", 18_000, 1200);
+    assert_eq!(simulation.read_metric(COORDINATOR, "child_stripes:outer"), 2);
+    let percent = measure_standby_share(simulation, 18_000, 200);
+    assert!(percent <= 25, "the slow replica signed {percent}%");
+    let withdrawal_count = simulation.read_metric("inner", "withdrawals_total");
+    run_sessions(simulation, "main", 18_000, 50);
+    simulation.inject_fault("leaf", 0, Fault::Pause);
+    let calls = run_sessions(simulation, "main", 18_000, 80);
+    simulation.clear_faults("leaf", 0);
+    simulation.check_success(calls);
+    assert_eq!(simulation.read_metric("inner", "withdrawals_total"), withdrawal_count);
 }

@@ -104,7 +104,7 @@ impl Substitutes {
         let child = replicas.get_child(nonce.peer);
         let holder = replicas.check_holder(nonce).is_ok().then_some(nonce.peer);
         // Otherwise all of a failed stripe's load would move to the first of the others.
-        let offset = match child.striping.count_used_replicas() {
+        let offset = match child.striping.count_used_stripes() {
             0 | 1 => 0,
             _ => usize::from(nonce.contribution.digest[0]),
         };

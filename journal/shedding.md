@@ -1,0 +1,54 @@
+# Moving load away from a slow replica
+
+## Problem
+
+[Stripes](replica-choice.md#stripes) divided the load by its rate, and added a replica for a queue. Three measurements showed that this was not enough.
+
+- A burst on shared cores divided the load until the rate had halved, which [doubled the p99 of channel updates](replica-choice.md#a-division-for-a-queue-slows-channel-updates).
+- On [60 machines](where-the-time-goes.md#after-the-binding-sign-and-stripes), a host with 50% steal kept most of its share. The same samples show 1.4 to 3.7 withdrawals per second
+  without a fault. Each reaches the coordinators, which replace their pools and hedge every attempt in flight, so sessions took 1.09 to 1.20 attempts.
+- Unequally slow devices [collapsed](replica-choice.md#slow-devices) in the simulator.
+
+A nonce fixes the replicas of its whole subtree. It used to pass four first-in, first-out pools of 150 ms each, so a choice took effect after 0.6 s, and every strong reaction oscillated.
+
+## Decision
+
+| Change | Why |
+|---|---|
+| A pool hands out its newest nonce, but for 32 of 1,024 | The rest is a reserve, and a choice takes effect after the refills' round trips. The old ones leave before they expire. |
+| A proportional-integral controller lowers the share of a replica that is slower than its siblings | A delay that all replicas share moves nothing, and the load returns by itself. It replaces the learned capacities and the undoing of futile divisions. |
+| With one stripe it starts only after a lasting queue, and tolerates half of that queue for 2 s | A burst then ends quickly. Only a replica that is still too slow afterwards is balanced closely, and loses reserved nonces. |
+| Late refills no longer renumber the stripes | That moved load in the whole subtree. |
+| With several stripes, a withdrawal needs 150 ms of silence | The controller stops using a stalled replica sooner, and hedges cover its attempts. |
+| A hedge that loses against an earlier attempt raises the age that the next hedges need | Attempts through the slower of two replicas are overtaken. Their hedges added up to 80% of load, mostly to the same queue. |
+
+## Slow devices
+
+In the simulator, a leaf below two groups has two replicas that sign serially, and the load doubles after 1 s. Cells have p99 in ms over the next 9 s, for three seeds. ∞ is a collapse.
+
+| Rule | 260/s; 5 and 5 ms | 375/s; 4 and 4 ms | 330/s; 8 and 3 ms | 330/s; 3 and 8 ms | Attempts |
+|---|---|---|---|---|---|
+| `577afc1a` | 318, 263, 308 | 339, 333, 317 | ∞, ∞, 365 | 232, 173, 276 | 1.03 to 1.10 |
+| Newest nonces and the controller | 254, 378, 310 | 270, 360, 336 | 113, 145, 340 | 94, 110, 130 | 1.02 to 1.24 |
+| **And the least age for hedges** | 155, 190, 208 | 201, 196, 162 | 89, 75, 117 | 75, 95, 108 | 1.02 to 1.04 |
+| And at most 14% shed until a sibling has answered | 153, 237, 171 | 291, 279, 175 | 87, 167, 117 | 101, 132, 76 | 1.02 to 1.04 |
+| The latter with half of the gain | 277, 225, 199 | 333, 277, 196 | 374, 173, 159 | 84, 124, 86 | 1.02 to 1.05 |
+| The latter with a third of the integral gain | 177, 201, 205 | 301, 290, 205 | 251, 202, 179 | 110, 123, 93 | 1.02 to 1.05 |
+
+The guess was that the controller's gain caused the oscillation of the second row. A trace showed the hedges. These runs had a fixed tolerance of a quarter of the queue, without the trial.
+
+## Slow hosts in the simulator
+
+`IoThread` makes a node's steps take time, with steal in periods of 6 ms. Three coordinators send 33,000 sessions/s through three levels of groups with four replicas to four signers with two,
+over links of 3 ms, with 1% of delayed replies. Threads are 40% busy at equal shares. 18% of them have 45 to 60% steal, and a quarter are drawn again halfway through the 3.5 s.
+
+| p50 and p99 in ms | Seed 1 | Seed 2 |
+|---|---|---|
+| `577afc1a` | 208, 626 | 97, 465 |
+| **All changes** | 68, 250 | 62, 211 |
+| With first-in, first-out pools | 72, 442 | 69, 301 |
+| Without the least age for hedges | 68, 323 | 60, 209 |
+| With at most 14% shed until a sibling has answered | 80, 612 | 66, 195 |
+| Every group's replica uses all replicas of its children | 56, 184 | 51, 128 |
+
+A third seed stayed slow with the controller: 344, 638 before, and 215, 771 without the least age for hedges.
