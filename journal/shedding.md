@@ -52,3 +52,8 @@ over links of 3 ms, with 1% of delayed replies. Threads are 40% busy at equal sh
 | Every group's replica uses all replicas of its children | 56, 184 | 51, 128 |
 
 A third seed stayed slow with the controller: 344, 638 before, and 215, 771 without the least age for hedges.
+
+## On 60 machines
+
+**Question** Do these changes shorten the tail at 40,000/s, and should a group's replica keep to its stripe? The simulator only guesses the hosts' steal and the cost of a frame in the tunnels.
+One machine has neither, and saturates below the rate of four stripes.
