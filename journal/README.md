@@ -28,6 +28,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [signer-isolation](signer-isolation.md) | What a secret key must trust |
 | [client-verification](client-verification.md) | Pinned keys, and verifying a coordinator's answers |
 | [api-quotas](api-quotas.md) | What a peer can make the API hold |
+| [approver](approver.md) | Limits on wallet spends and channels, against a node that lies |
 | [psbt-policy-data](psbt-policy-data.md) | Showing a large transaction to an approver |
 | [psbt-version-2](psbt-version-2.md) | Why version 2 is converted around the `bitcoin` crate |
 | [psbt-musig](psbt-musig.md) | BIP-373 and recovery paths without a change at the signers |

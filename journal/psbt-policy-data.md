@@ -5,7 +5,7 @@ with 25 inputs exceeded its 4,096 bytes.
 
 | Option | Bytes for 100 inputs | Verdict |
 |---|---|---|
-| Raise the limit | Over 16,000 | The limit is part of the signer interface, so every device and every older node would reject the record. Traffic per transaction is quadratic in its inputs. |
+| Raise the limit | Over 16,000 | Done later [for commitments](approver.md#large-commitments). The limit is part of the signer interface, so every device and every older node would reject the record. Traffic per transaction is quadratic in its inputs. |
 | Remove the wallet's fields | 8,900 | Used up to 45 inputs, so that existing approvers keep working. |
 | Outpoints, amounts and channels | 4,900 | Still too large. |
 | The sighash preimage, the amounts and the outputs | 1,100 | Used beyond 45 inputs. |

@@ -66,7 +66,7 @@ build_release() {
 # Starts the builds of the programs that the scenarios run. No other build replaces them.
 start_scenario_builds() {
   start_stage scenario-build cargo build --locked --release --target-dir "$target_directory/scenarios" \
-    --package nestsig --package nestsig-example-approver --features nestsig/fault-injection
+    --package nestsig --package nestsig-approver --features nestsig/fault-injection
   start_stage release-build build_release
 }
 

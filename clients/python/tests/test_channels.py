@@ -67,6 +67,56 @@ def test_example_of_the_manual(cluster: DevCluster, tmp_path: Path) -> None:
     assert key.verify(bytes.fromhex(signature), compute_sighash(2))
 
 
+def test_description_is_checked_against_the_sighash(
+    client: nestsig.Client, peer: nestsig.ChannelSigner, tmp_path: Path
+) -> None:
+    with recover_signer(client, tmp_path / "node.db", 0) as signer:
+        new = signer.open()
+        funding, point = Funding(signer, new, peer), new.funding_key
+        names = ("revocation", "payment", "delayed_payment", "htlc")
+        basepoints = {f"{name}_basepoint": point for name in names}
+        party = nestsig.Party(**basepoints, to_self_delay=144, dust_limit_sat=354)
+        channel = nestsig.ChannelParameters(
+            funding_txid=bytes(32),
+            funding_output_index=1,
+            capacity_sat=50_000,
+            is_opener=True,
+            local=party,
+            remote=party,
+        )
+        htlc = nestsig.Htlc(
+            is_outgoing=True, amount_msat=10**7, payment_hash=bytes(32), cltv_expiry=9
+        )
+        commitment = nestsig.Commitment(
+            is_local=True,
+            number=0,
+            per_commitment_point=point,
+            feerate_per_kw=253,
+            local_balance_msat=3 * 10**7,
+            remote_balance_msat=10**7,
+            htlcs=[htlc],
+        )
+
+        def accept_commitment(sighash: bytes, transaction: object) -> None:
+            part = peer.sign_remote_commitment(SigningRequest(funding.peer_id, sighash, new.nonce))
+            description = nestsig.Description(channel, transaction)  # type: ignore[arg-type]
+            request = SigningRequest(
+                new.id, sighash, part.nonce, part.partial_signature, description=description
+            )
+            signer.accept_local_commitment(0, [request])
+
+        for transaction in (nestsig.Close(b""), nestsig.Splice(b"")):
+            with pytest.raises(nestsig.InvalidRequestError, match="expected LocalCommitment"):
+                accept_commitment(bytes(32), transaction)
+        with pytest.raises(TypeError, match="expected Commitment"):
+            accept_commitment(bytes(32), b"")
+        with pytest.raises(nestsig.InvalidRequestError, match="sighash: expected") as error:
+            accept_commitment(bytes(32), commitment)
+        sighash = bytes.fromhex(re.findall(r"[0-9a-f]{64}", str(error.value))[0])
+        accept_commitment(sighash, commitment)
+        assert funding.output_key.verify(signer.get_commitment_signature(new.id, sighash), sighash)
+
+
 def test_splice_and_close(
     client: nestsig.Client, peer: nestsig.ChannelSigner, tmp_path: Path
 ) -> None:

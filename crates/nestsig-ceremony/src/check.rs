@@ -14,6 +14,7 @@ use nestsig_host::audit_log;
 use nestsig_host::settings::load_tls_files;
 
 use crate::certificate::{read_hosts, verify_certificate};
+use crate::checklist::EnrolledTree;
 use crate::descriptor::{compute_group_key, parse_key};
 use crate::directory::{read_audit_public_key, read_public_key};
 use crate::file_kind::FileKind;
@@ -29,6 +30,8 @@ pub struct CheckReport {
     pub warnings: Vec<String>,
     /// The configuration if it is a coordinator's, whose trees and store the caller checks.
     pub coordinator: Option<CoordinatorConfig>,
+    /// If it is a signer's, its enrolled trees.
+    pub trees: Vec<EnrolledTree>,
 }
 
 /// Validates a role's configuration, a topology or a cluster file.
@@ -41,7 +44,7 @@ pub fn check_file(path: &Path) -> Result<CheckReport> {
         return Ok(CheckReport {
             summary: "client credentials".into(),
             warnings,
-            coordinator: None,
+            ..CheckReport::default()
         });
     }
     let (kind, mut report) = (FileKind::detect(path)?, CheckReport::default());
@@ -80,9 +83,8 @@ fn summarize_file(path: &Path, kind: FileKind, report: &mut CheckReport) -> Resu
             load_credentials(&config.node, &config.tls)?;
             config.audit_log.iter().try_for_each(audit_log::check_path)?;
             report.warnings = checklist::review_signer(path, &config);
-            let enrolled_trees = BTreeSet::from_iter(
-                read_enrollments(&config.enrollments)?.into_iter().map(|entry| entry.tree),
-            );
+            report.trees = checklist::list_trees(&config, read_enrollments(&config.enrollments)?);
+            let enrolled_trees = BTreeSet::from_iter(report.trees.iter().map(|tree| &tree.name));
             for tree in
                 config.policy.trees.iter().flatten().filter(|tree| !enrolled_trees.contains(*tree))
             {

@@ -1,10 +1,12 @@
 //! The items of `docs/checklist.md` that a configuration shows. Each function lists the unmet ones.
 
+use std::collections::{BTreeSet, HashSet};
 use std::net::IpAddr;
 use std::path::Path;
 
 use nestsig_config::{
-    Address, CallKind, CoordinatorConfig, PolicyConfig, SignerConfig, StoreConfig, files,
+    Address, CallKind, CoordinatorConfig, Enrollment, HexBytes, Name, PolicyConfig, SignerConfig,
+    StoreConfig, files,
 };
 
 use crate::{Descriptor, file_names};
@@ -52,6 +54,49 @@ pub(crate) fn review_signer(path: &Path, config: &SignerConfig) -> Vec<String> {
             "key.protection names a file in the signer's own directory",
         ),
     ])
+}
+
+/// A tree as one of its signers sees it.
+pub struct EnrolledTree {
+    pub(crate) name: Name,
+    /// The top node's children, which determine the tree's key.
+    top_keys: Vec<HexBytes<33>>,
+    signer: Name,
+    has_approver: bool,
+}
+
+pub(crate) fn list_trees(config: &SignerConfig, enrollments: Vec<Enrollment>) -> Vec<EnrolledTree> {
+    let trees = enrollments.into_iter().map(|enrollment| EnrolledTree {
+        name: enrollment.tree,
+        top_keys: enrollment.key_path.into_iter().next().unwrap_or_default(),
+        signer: config.node.name.clone(),
+        has_approver: config.policy.get_approver().is_some(),
+    });
+    trees.collect()
+}
+
+/// Returns a warning if one of `trees` has no signer whose checked replicas all have an approver.
+pub fn review_trees(trees: &[EnrolledTree]) -> Option<String> {
+    const MAX_NAME_COUNT: usize = 10;
+    let unguarded = trees.iter().filter(|tree| !tree.has_approver);
+    let unguarded_signers: HashSet<_> =
+        unguarded.map(|tree| (&tree.top_keys, &tree.signer)).collect();
+    let guarded =
+        trees.iter().filter(|tree| !unguarded_signers.contains(&(&tree.top_keys, &tree.signer)));
+    let guarded_keys: HashSet<_> = guarded.map(|tree| &tree.top_keys).collect();
+    let unguarded = trees.iter().filter(|tree| !guarded_keys.contains(&tree.top_keys));
+    let names = BTreeSet::from_iter(unguarded.map(|tree| format!("`{}`", tree.name)));
+    let count = names.len();
+    let mut names = Vec::from_iter(names.into_iter().take(MAX_NAME_COUNT)).join(", ");
+    if count > MAX_NAME_COUNT {
+        names += &format!(" and {} more", count - MAX_NAME_COUNT);
+    }
+    (count > 0).then(|| {
+        format!(
+            "checklist: no checked signer has an approver for {names}. Unless another signer has \
+             one, nobody examines the messages, and a compromised client or coordinator can take all funds"
+        )
+    })
 }
 
 pub(crate) fn review_coordinator(config: &CoordinatorConfig) -> Vec<String> {

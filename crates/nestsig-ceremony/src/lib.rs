@@ -30,6 +30,7 @@ pub use backup::{BackupEncryption, BackupSecret, RestoreOptions};
 pub use backup_shares::{RECIPIENT_FILE, ShareThreshold};
 pub use certificate::NewCertificate;
 pub use check::{CheckReport, check_file};
+pub use checklist::{EnrolledTree, review_trees};
 pub use descriptor::{Descriptor, WitnessDescriptor};
 pub use directory::{NodeDirectory, file_names};
 pub use enroll::{EnrollmentOptions, Review};

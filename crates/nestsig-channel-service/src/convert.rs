@@ -61,6 +61,7 @@ impl TryFrom<v1::SigningRequest> for SigningRequest {
             )?),
             counterparty_signature: signature.transpose()?.map(PartialSignature),
             policy_data: request.policy_data,
+            description: request.description.map(Box::new),
         })
     }
 }

@@ -23,10 +23,13 @@ pub mod v1 {
     tonic::include_proto!("nestsig.channel.v1");
 }
 
-/// Above 32 requests with 4,096 bytes of `policy_data` each.
-const MAX_REQUEST_BYTES: usize = 256 * 1024;
+/// Above 32 requests with 65,536 bytes of `policy_data` each.
+const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Further calls of a connection wait in the client.
 const MAX_STREAM_COUNT: u32 = 16_384;
+/// It holds a request of every stream. h2 closes a connection with too many small unread frames,
+/// and that budget grows with the window.
+const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Serves the identity `node_name` alone, until the future is dropped.
@@ -47,6 +50,7 @@ pub async fn serve_signer(
     };
     let router = Server::builder()
         .max_concurrent_streams(MAX_STREAM_COUNT)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         // After a pause it reads every call that timed out. h2's default closes the connection at 21.
         .http2_max_pending_accept_reset_streams(Some(MAX_STREAM_COUNT as usize))
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use nestsig_client::Error as ServiceError;
 
+use crate::description::{TransactionKind, attach_description};
 use crate::error::ensure_valid;
 use crate::losses::Losses;
 use crate::record::{Garbage, Key, Purpose, Record, Session};
@@ -168,16 +169,27 @@ impl Channel {
         id: FundingId,
         key: Key,
     ) -> Result<[u8; 32]> {
-        let (funding, service) = (self.record.get_funding(id)?, &self.context.service);
-        let output_key = (service.get_pins()?)
-            .derive_output_key(&service.options.tree, funding.key_index, &key.0)
-            .map_err(|error| Error::InvalidCall(error.message))?;
+        let funding = self.record.get_funding(id)?;
+        let output_key = self.context.service.derive_output_key(funding.key_index, key)?;
         ensure_valid!(
             *funding.counterparty_key.get_or_insert(key) == key,
             "counterparty_key: {id} already has another"
         );
         self.store_record().await?;
-        Ok(parse_field("public_key", &output_key.public_key)?)
+        Ok(output_key)
+    }
+
+    /// Replaces the `description` of `request`, if it has one, by `policy_data`.
+    pub(crate) async fn encode_description(
+        &mut self,
+        request: &mut SigningRequest,
+        kind: TransactionKind,
+    ) -> Result<()> {
+        let Some(description) = request.description.take() else { return Ok(()) };
+        let funding = self.record.get_funding(request.funding)?;
+        let key = funding.get_counterparty_key(request.funding)?;
+        let output_key = self.context.service.derive_output_key(funding.key_index, key)?;
+        attach_description(request, description, kind, output_key).await
     }
 
     pub(crate) async fn sign_remote_commitment(

@@ -27,6 +27,12 @@ pub enum Error {
     Storage(StorageError),
 }
 
+impl From<nestsig_bolt::InvalidDescription> for Error {
+    fn from(error: nestsig_bolt::InvalidDescription) -> Self {
+        Self::InvalidCall(error.to_string())
+    }
+}
+
 /// Returns [`Error::InvalidCall`] with a formatted message unless the condition holds.
 macro_rules! ensure_valid {
     ($condition:expr, $($message:tt)+) => {

@@ -17,6 +17,7 @@
 //! ```
 
 mod channel;
+mod description;
 mod error;
 mod losses;
 mod messages;
@@ -31,6 +32,7 @@ pub use messages::{
     AcceptedCommitment, ChannelId, FundingId, LocalNonces, NewFunding, NonceSource,
     PartialSignature, PublicNonce, SigningRequest, SigningResult,
 };
+pub use nestsig_bolt as bolt;
 pub use signer::{ChannelSigner, SignerOptions};
 pub use sqlite::SqliteStorage;
 pub use storage::{Storage, StorageError};

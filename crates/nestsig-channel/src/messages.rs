@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use nestsig_bolt::Description;
 use serde::{Deserialize, Serialize};
 
 /// Identifies a channel for its whole life. It is the key index of its first funding output.
@@ -70,16 +71,32 @@ pub struct SigningRequest {
     pub counterparty_nonce: PublicNonce,
     /// With it, the result has the complete signature.
     pub counterparty_signature: Option<PartialSignature>,
-    /// Up to 4,096 bytes for the signers' policies.
+    /// Up to 65,536 bytes for the signers' policies.
     #[serde(with = "hex")]
     pub policy_data: Vec<u8>,
+    /// What `nestsig-approver` needs. The signer checks it against `sighash`, and sends it as `policy_data`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub description: Option<Box<Description>>,
 }
 
 impl SigningRequest {
-    /// Creates a request without `counterparty_signature` and `policy_data`.
+    /// Creates a request without `counterparty_signature`, `policy_data` and `description`.
     pub fn new(funding: FundingId, sighash: [u8; 32], counterparty_nonce: PublicNonce) -> Self {
-        let (counterparty_signature, policy_data) = Default::default();
-        Self { funding, sighash, counterparty_nonce, counterparty_signature, policy_data }
+        let (counterparty_signature, policy_data, description) = Default::default();
+        Self {
+            funding,
+            sighash,
+            counterparty_nonce,
+            counterparty_signature,
+            policy_data,
+            description,
+        }
+    }
+
+    /// Sets `description`.
+    #[must_use]
+    pub fn with_description(self, description: Description) -> Self {
+        Self { description: Some(description.into()), ..self }
     }
 
     /// Sets `counterparty_signature`.

@@ -158,11 +158,15 @@ impl Funding {
         self.commitments.iter().any(|commitment| commitment.number == number)
     }
 
+    /// `id` is this funding's.
+    pub(crate) fn get_counterparty_key(&self, id: FundingId) -> Result<Key> {
+        (self.counterparty_key)
+            .ok_or_else(|| Error::InvalidCall(format!("{id} needs set_counterparty_key first")))
+    }
+
     /// Returns a session for `request` with a fresh nonce.
     pub(crate) fn create_session(&self, id: String, request: &SigningRequest) -> Result<Session> {
-        let counterparty_key = self.counterparty_key.ok_or_else(|| {
-            Error::InvalidCall(format!("{} needs set_counterparty_key first", request.funding))
-        })?;
+        let counterparty_key = self.get_counterparty_key(request.funding)?;
         let (key_index, request) = (self.key_index, request.clone());
         Ok(Session { id, nonce_id: None, key_index, counterparty_key, request })
     }

@@ -110,6 +110,17 @@ impl Service {
         Ok(Key(parse_field("funding_key", &key)?))
     }
 
+    pub(crate) fn derive_output_key(
+        &self,
+        key_index: u32,
+        counterparty_key: Key,
+    ) -> Result<[u8; 32]> {
+        let key =
+            self.get_pins()?.derive_output_key(&self.options.tree, key_index, &counterparty_key.0);
+        let key = key.map_err(|error| Error::InvalidCall(error.message))?;
+        Ok(parse_field("public_key", &key.public_key)?)
+    }
+
     pub(crate) async fn sign_session(
         &self,
         session: &Session,

@@ -9,6 +9,7 @@ use nestsig_client::{Client, ErrorCode};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::channel::{Channel, Context};
+use crate::description::TransactionKind;
 use crate::error::ensure_valid;
 use crate::losses::Losses;
 use crate::record::{Key, Record};
@@ -149,8 +150,12 @@ impl ChannelSigner {
 
     /// Signs the peer's commitment with a fresh nonce, for `partial_signature_with_nonce`. Call it
     /// again for a retransmission.
-    pub async fn sign_remote_commitment(&self, request: SigningRequest) -> Result<SigningResult> {
+    pub async fn sign_remote_commitment(
+        &self,
+        mut request: SigningRequest,
+    ) -> Result<SigningResult> {
         self.run_call(request.funding.channel, move |mut channel| async move {
+            channel.encode_description(&mut request, TransactionKind::RemoteCommitment).await?;
             channel.sign_remote_commitment(request).await
         })
         .await
@@ -164,11 +169,16 @@ impl ChannelSigner {
     pub async fn accept_local_commitment(
         &self,
         number: u64,
-        requests: Vec<SigningRequest>,
+        mut requests: Vec<SigningRequest>,
     ) -> Result<AcceptedCommitment> {
         let channel =
             get_common_channel("requests", requests.iter().map(|request| request.funding))?;
         self.run_call(channel, move |mut channel| async move {
+            for request in &mut requests {
+                channel
+                    .encode_description(request, TransactionKind::LocalCommitment { number })
+                    .await?;
+            }
             channel.accept_local_commitment(number, &requests).await
         })
         .await?;
@@ -240,10 +250,11 @@ impl ChannelSigner {
     pub async fn sign_splice_input(
         &self,
         splice: FundingId,
-        request: SigningRequest,
+        mut request: SigningRequest,
     ) -> Result<SigningResult> {
         let channel = get_common_channel("splice", [splice, request.funding].into_iter())?;
         self.run_call(channel, move |mut channel| async move {
+            channel.encode_description(&mut request, TransactionKind::Splice).await?;
             channel.sign_splice_input(splice, request).await
         })
         .await
@@ -263,10 +274,11 @@ impl ChannelSigner {
     /// `counterparty_signature` of `closing_sig`. The closee uses its announced one.
     pub async fn close(
         &self,
-        request: SigningRequest,
+        mut request: SigningRequest,
         nonce: NonceSource,
     ) -> Result<SigningResult> {
         self.run_call(request.funding.channel, move |mut channel| async move {
+            channel.encode_description(&mut request, TransactionKind::Close).await?;
             channel.sign_spend(request, nonce).await
         })
         .await

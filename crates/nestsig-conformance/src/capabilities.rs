@@ -9,8 +9,8 @@ use nestsig_wire::outbox::Outbox;
 use nestsig_wire::report::{Reason, open_report};
 use nestsig_wire::reservation_id::has_replica_tag;
 use nestsig_wire::{
-    AttemptId, Capabilities, ChildRecord, FetchAndSignRequest, FetchRequest, NonceState,
-    ParentRecord, RequestHeader,
+    AttemptId, Capabilities, ChildRecord, FetchAndSignRequest, FetchRequest, MAX_POLICY_DATA_BYTES,
+    NonceState, ParentRecord, RequestHeader,
 };
 
 use crate::checks::{TREE_KEY, add_counterparty, list_checks, prepare_with_new_nonce};
@@ -50,6 +50,12 @@ pub const CAPABILITY_CHECKS: &[(Capabilities, &[Check])] = &[
         Capabilities::SIGN_DELTAS,
         list_checks! {
             "decodes Sign deltas, starting anew in each frame" => check_sign_deltas,
+        },
+    ),
+    (
+        Capabilities::LARGE_POLICY_DATA,
+        list_checks! {
+            "signs with 65,536 bytes of policy data" => check_large_policy_data,
         },
     ),
 ];
@@ -346,6 +352,13 @@ async fn check_fetch_and_sign(device: &Device) -> Result<()> {
     link.send_records([ParentRecord::Cancel { attempt_id: header.attempt_id }]);
     let request_id = send_fetch_and_sign(&mut link, tree, &mut prepared, &contribution);
     expect_lost_state(&mut link, request_id).await.context("cancelled nonce")
+}
+
+async fn check_large_policy_data(device: &Device) -> Result<()> {
+    let mut link = ChildLink::open(device).await?;
+    let mut prepared = prepare_with_new_nonce(&mut link, &device.trees.nested).await?;
+    prepared.request.context.policy_data = vec![9; MAX_POLICY_DATA_BYTES].into();
+    link.sign_request(&prepared).await.map(drop)
 }
 
 async fn check_binding(device: &Device) -> Result<()> {

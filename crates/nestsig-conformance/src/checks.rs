@@ -10,8 +10,8 @@ use nestsig_node::synthetic_tree::SyntheticTree;
 use nestsig_wire::report::{Reason, has_indistinguishable_slots};
 use nestsig_wire::reservation_id::{create_reservation_attempt, get_attempt_family};
 use nestsig_wire::{
-    Capabilities, ChildRecord, MAX_MESSAGE_BYTES, MAX_POLICY_DATA_BYTES, NonceState, ParentRecord,
-    RequestHeader,
+    Capabilities, ChildRecord, MAX_BASIC_POLICY_DATA_BYTES, MAX_MESSAGE_BYTES, NonceState,
+    ParentRecord, RequestHeader,
 };
 
 use crate::backlog::{check_cancel_backlog, check_signing_backlog};
@@ -107,7 +107,7 @@ async fn sign_batch(
     let items = zip(nonces, zip(selectors, sizes))
         .map(|(nonce, (selector, size))| (nonce, selector, vec![7; size].into()));
     let mut requests = link.prepare_requests(tree, items)?;
-    requests[0].request.context.policy_data = vec![9; MAX_POLICY_DATA_BYTES].into();
+    requests[0].request.context.policy_data = vec![9; MAX_BASIC_POLICY_DATA_BYTES].into();
     link.send_requests(&requests);
     link.expect_signatures(&requests).await
 }

@@ -18,7 +18,7 @@ use nestsig_wire::report::{
 };
 use nestsig_wire::{
     Announcement, Capabilities, ChildRecord, Failure, FetchRequest, NonceState, ParentRecord,
-    RequestHeader, SignRequest, decode_frame, encode_frame,
+    RequestHeader, SignRequest, SigningContext, decode_frame, encode_frame,
 };
 
 const LINK: LinkId = LinkId(1);
@@ -210,6 +210,17 @@ fn forward_nonce_path(
     capabilities: [Capabilities; 2],
     encode_path: fn([Bytes; 2]) -> Bytes,
 ) -> (Fixture, Option<Bytes>) {
+    let (fixture, context) = forward_context(capabilities, |context, compact_path| {
+        context.nonce_path = encode_path([context.nonce_path.clone(), compact_path]);
+    });
+    (fixture, context.map(|context| context.nonce_path))
+}
+
+/// `edit_context` also gets the compact nonce path. Returns what the first child received.
+fn forward_context(
+    capabilities: [Capabilities; 2],
+    edit_context: impl FnOnce(&mut SigningContext, Bytes),
+) -> (Fixture, Option<SigningContext>) {
     let mut fixture = Fixture::start_at_depth(2, capabilities);
     let nonce = SyntheticTree::create_counterparty().unwrap().nonce.to_uncompressed();
     for peer in PEERS {
@@ -232,7 +243,7 @@ fn forward_nonce_path(
     };
     let mut context = fixture.tree.create_sessions(&[parameters]).unwrap().remove(0).context;
     let compact_path = fixture.tree.compact_nonce_path(&context).unwrap();
-    context.nonce_path = encode_path([context.nonce_path, compact_path]);
+    edit_context(&mut context, compact_path);
     let (timeout, tree_key) = (Duration::from_secs(2), fixture.tree.tree_key());
     let header = RequestHeader { request_id: 1, timeout, attempt_id: [1; 16], tree_key };
     fixture.send_parent_records(vec![ParentRecord::Sign(SignRequest {
@@ -240,11 +251,23 @@ fn forward_nonce_path(
         nonce_id,
         context,
     })]);
-    let nonce_path = fixture.sent_to_first_child.iter().find_map(|record| match record {
-        ParentRecord::Sign(request) => Some(request.context.nonce_path.clone()),
+    let context = fixture.sent_to_first_child.iter().find_map(|record| match record {
+        ParentRecord::Sign(request) => Some(request.context.clone()),
         _ => None,
     });
-    (fixture, nonce_path)
+    (fixture, context)
+}
+
+#[test]
+fn large_policy_data_reaches_only_a_child_that_accepts_it() {
+    let (large, none) = (Capabilities::LARGE_POLICY_DATA, Capabilities(0));
+    for (capabilities, size, expected_size) in
+        [([large, none], 65_536, 65_536), ([none, large], 4_097, 0), ([none, none], 4_096, 4_096)]
+    {
+        let (_, context) =
+            forward_context(capabilities, |context, _| context.policy_data = vec![1; size].into());
+        assert_eq!(context.unwrap().policy_data.len(), expected_size);
+    }
 }
 
 #[test]

@@ -52,6 +52,8 @@ impl Capabilities {
     pub const FETCH_AND_SIGN: Self = Self(1 << 44);
     /// [`ParentRecord::Reserve`](crate::ParentRecord::Reserve) and `List`.
     pub const LISTS: Self = Self(1 << 39);
+    /// `policy_data` of up to [`MAX_POLICY_DATA_BYTES`](crate::MAX_POLICY_DATA_BYTES).
+    pub const LARGE_POLICY_DATA: Self = Self(1 << 46);
     /// The replica refuses to reserve nonces. It announces itself again when this changes.
     pub const CORDONED: Self = Self(1 << 32);
     /// The replica's siblings can sign with the nonces that it reserves now. It announces itself again when this changes.
@@ -61,6 +63,7 @@ impl Capabilities {
         Self::REPEAT.0
             | Self::STRIPES.0
             | Self::HINTS.0
+            | Self::LARGE_POLICY_DATA.0
             | Self::COMPACT_PATHS.0
             | Self::SIGN_DELTAS.0
             | Self::ROOT_POINTS.0

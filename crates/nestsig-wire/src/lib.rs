@@ -33,8 +33,10 @@ pub const FRAME_SPLIT_BYTES: usize = 256 * 1024;
 pub const MAX_FRAME_BYTES: usize = 4 * 1024 * 1024;
 /// The longest message.
 pub const MAX_MESSAGE_BYTES: usize = 4096;
-/// The longest `policy_data`.
-pub const MAX_POLICY_DATA_BYTES: usize = 4096;
+/// The longest `policy_data`. A commitment with 483 HTLCs each way takes up to 50 KiB.
+pub const MAX_POLICY_DATA_BYTES: usize = 65_536;
+/// The longest `policy_data` for a child without [`Capabilities::LARGE_POLICY_DATA`].
+pub const MAX_BASIC_POLICY_DATA_BYTES: usize = 4096;
 /// The size of one sealed slot of a failure report.
 pub const REPORT_SLOT_BYTES: usize = 32 + 66 + 16;
 /// The size of a failure report.

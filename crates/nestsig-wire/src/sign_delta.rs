@@ -220,7 +220,7 @@ mod tests {
         assert_eq!(decode_altered(1, 39), "unknown Sign delta flags 39");
         assert_eq!(decode_altered(1, 23), "unknown Sign delta flags 23");
         assert_eq!(decode_altered(45, 16), "message has 4097 bytes, expected at most 4096");
-        assert_eq!(decode_altered(49, 16), "policy_data has 4098 bytes, expected at most 4096");
+        assert_eq!(decode_altered(48, 1), "policy_data has 65538 bytes, expected at most 65536");
         assert_eq!(decode_altered(53, 64), "nonce_path has 16387 bytes, expected at most 16384");
     }
 }

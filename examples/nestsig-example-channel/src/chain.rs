@@ -9,8 +9,8 @@ use bitcoin::key::TweakedPublicKey;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::transaction::Version;
 use bitcoin::{
-    Amount, OutPoint, Script, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut, Txid, Witness,
-    XOnlyPublicKey, consensus,
+    Amount, OutPoint, Psbt, Script, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut, Txid,
+    Witness, XOnlyPublicKey, consensus,
 };
 
 /// An unspent output.
@@ -49,6 +49,12 @@ impl Spend {
             TapSighashType::Default,
         )?;
         Ok(sighash.to_byte_array())
+    }
+
+    pub(crate) fn encode_psbt(&self) -> Result<Vec<u8>> {
+        let mut psbt = Psbt::from_unsigned_tx(self.transaction.clone())?;
+        psbt.inputs[0].witness_utxo = Some(self.spent_output.clone());
+        Ok(psbt.serialize())
     }
 
     pub(crate) fn find_output(&self, script: &Script) -> Result<Utxo> {

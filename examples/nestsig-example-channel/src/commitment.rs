@@ -12,7 +12,7 @@ use bitcoin::{Amount, ScriptBuf, Sequence, TxOut, XOnlyPublicKey};
 use crate::chain::{Spend, Utxo};
 
 pub(crate) const ANCHOR_AMOUNT: Amount = Amount::from_sat(330);
-const TO_SELF_DELAY_BLOCKS: u16 = 144;
+pub(crate) const TO_SELF_DELAY_BLOCKS: u16 = 144;
 /// The BOLT's `simple_taproot_nums`, whose secret key is unknown.
 const NUMS_KEY: &str = "dca094751109d0bd055d03565874e8276dd53e926b44e3bd1bb6bf4bc130a279";
 

@@ -1,12 +1,13 @@
 //! A simple taproot channel between the custody tree and libsecp256k1's MuSig2 module.
 //!
 //! `node.rs` is a channel node on `nestsig-channel`. The transactions follow `bolt-simple-taproot.md`,
-//! without HTLCs, and with public test keys in place of BOLT 3's per-commitment derivation.
+//! without HTLCs and with public test keys. The node builds them itself, and describes them for an approver.
 
 mod chain;
 mod commitment;
 pub mod counterparty;
 mod funding;
+mod keys;
 mod node;
 mod peer;
 
@@ -17,6 +18,7 @@ use nestsig_channel::{ChannelSigner, SignerOptions, SqliteStorage};
 use nestsig_client::{Client, ClientOptions, SignRequest, Taproot};
 use nestsig_harness::Cluster;
 
+pub use crate::keys::format_basepoints;
 pub use crate::node::{Node, Operation};
 
 const TOPOLOGY: &str = include_str!("../../../topologies/custody.toml");
@@ -50,11 +52,13 @@ pub async fn run_example(binary: &Path) -> Result<Summary> {
 
     node.run_operation(&signer, Operation::Open, true).await?;
     // The funds move only now that a complete commitment can return them.
+    let (sighash, psbt) = node.describe_funding()?;
     let request = SignRequest {
         session_id: nestsig_client::generate_id(),
         tree: TREE.into(),
         taproot: Some(Taproot::BIP86),
-        message: node.compute_funding_sighash()?.to_vec().into(),
+        message: sighash.to_vec().into(),
+        policy_data: Some(psbt.into()),
         timeout_ms: TIMEOUT_MS,
         ..SignRequest::default()
     };

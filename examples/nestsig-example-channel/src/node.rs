@@ -14,7 +14,8 @@ use nestsig_channel::{
 
 use crate::chain::{Chain, Spend, Utxo, create_taproot_output};
 use crate::counterparty::Counterparty;
-use crate::funding::{FEE, Funding, Side};
+use crate::funding::{FEE, Funding};
+use crate::keys::Side;
 use crate::peer::{Peer, sign_spend};
 
 const CAPACITY: Amount = Amount::from_sat(10_000_000);
@@ -232,6 +233,7 @@ impl Node {
             self.create_funding(signer, &new, counterparty, &spent.utxo, fee).await?;
         let request =
             sign_spend(&spent, &transaction, &signer.reserve_spend_nonce(spent.id).await?)?;
+        let request = request.with_description(spent.describe_splice(&transaction)?);
         self.store_state(|state| {
             state.splice = Some(Splice { funding, transaction, request, is_accepted: false })
         })
@@ -249,6 +251,7 @@ impl Node {
         // shutdown, the peer's closing_complete, and our closing_sig
         let spend = funding.build_spend(self.get_wallet_script(), FEE);
         let request = sign_spend(funding, &spend, &signer.reserve_spend_nonce(funding.id).await?)?;
+        let request = request.with_description(funding.describe_close(&spend)?);
         self.verify_result(&spend, &signer.close(request, NonceSource::Announced).await?)?;
 
         // Our closing_complete, and the peer's closing_sig
@@ -256,7 +259,8 @@ impl Node {
         let (sighash, nonce) =
             (spend.compute_sighash(None)?, funding.counterparty.generate_nonce());
         let request =
-            SigningRequest::new(funding.id, sighash, PublicNonce(nonce.to_public_bytes()));
+            SigningRequest::new(funding.id, sighash, PublicNonce(nonce.to_public_bytes()))
+                .with_description(funding.describe_close(&spend)?);
         let ours = signer.close(request.clone(), NonceSource::Fresh).await?;
         let theirs = funding.counterparty.sign_message(nonce, &ours.nonce.0, sighash)?;
         let request =
@@ -301,13 +305,16 @@ impl Node {
         for funding @ Funding { id, counterparty, .. } in fundings {
             let spend = funding.build_commitment(Side::Remote, number)?;
             let (sighash, nonce) = (spend.compute_sighash(None)?, counterparty.generate_nonce());
-            let request = SigningRequest::new(*id, sighash, PublicNonce(nonce.to_public_bytes()));
+            let request = SigningRequest::new(*id, sighash, PublicNonce(nonce.to_public_bytes()))
+                .with_description(funding.describe_commitment(Side::Remote, number)?);
             let ours = signer.sign_remote_commitment(request).await?;
 
             let theirs = counterparty.sign_message(nonce, &ours.nonce.0, sighash)?;
             let signature = counterparty.complete_signature(&theirs, &ours.partial_signature.0)?;
             self.chain.verify_spend(&spend, vec![signature.into()])?;
-            requests.push(self.peer.sign_commitment(funding, number)?);
+            let description = funding.describe_commitment(Side::Local, number)?;
+            requests
+                .push(self.peer.sign_commitment(funding, number)?.with_description(description));
         }
         Ok(signer.accept_local_commitment(number, requests).await?)
     }
@@ -341,12 +348,14 @@ impl Node {
         Ok(false)
     }
 
-    /// Returns the signature hash of the transaction that funds the open channel from the wallet.
-    pub(crate) fn compute_funding_sighash(&self) -> Result<[u8; 32]> {
-        self.build_funding_transaction()?.compute_sighash(None)
+    /// Returns the signature hash and the PSBT of the transaction that funds the open channel from the wallet.
+    pub fn describe_funding(&self) -> Result<([u8; 32], Vec<u8>)> {
+        let spend = self.build_funding_transaction()?;
+        Ok((spend.compute_sighash(None)?, spend.encode_psbt()?))
     }
 
-    pub(crate) fn publish_funding(&self, signature: &[u8]) -> Result<Txid> {
+    /// Checks the wallet's `signature` of that transaction.
+    pub fn publish_funding(&self, signature: &[u8]) -> Result<Txid> {
         self.chain.verify_spend(&self.build_funding_transaction()?, vec![signature.into()])
     }
 

@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use nestsig_channel::{FundingId, LocalNonces, PartialSignature, PublicNonce, SigningRequest};
 
 use crate::chain::Spend;
-use crate::funding::{Funding, Side};
+use crate::funding::Funding;
+use crate::keys::Side;
 
 #[derive(Default)]
 pub(crate) struct Peer {

@@ -13,4 +13,5 @@ because the first replacement separates them, so a file with several is refused.
 
 **Cost** None measured.
 
-**Tests** The scenario, and `symbolic_link_shares_the_lock_and_hard_link_is_refused`, which needs no race.
+**Tests** The scenario, and `state_is_never_created_replaced_or_shared_implicitly`, which needs no race. [`nestsig-approver`](../../approver.md) has since
+replaced the example. It locks the file itself for as long as it runs.

@@ -1,4 +1,4 @@
-"""Fault: the example approver refuses `SIGHASH_ALL` in a PSBT, and approves it in the summary that
+"""Fault: the approver refuses `SIGHASH_ALL` in a PSBT, and approves it in the summary that
 replaces the PSBT from 46 inputs on. `psbt sign` allows that type by default, and docs/policy.md
 says that the approver approves `SIGHASH_DEFAULT`.
 
@@ -7,7 +7,7 @@ Expected: the decision on a sighash type does not depend on the number of inputs
 `SIGHASH_DEFAULT`.
 """
 
-from support.approvers import set_approver, start_example_approver
+from support.approvers import set_approver, start_wallet_approver
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.psbt import build_version_0, encode_output, encode_u32, generate_outpoint, sign_psbt
@@ -16,7 +16,7 @@ from support.psbt import build_version_0, encode_output, encode_u32, generate_ou
 def test_approver_sighash_all_depends_on_input_count():
     with create_two_signer_cluster() as cluster:
         set_approver(
-            cluster.find_processes("signer", "a")[0], start_example_approver(cluster, 50_000)
+            cluster.find_processes("signer", "a")[0], start_wallet_approver(cluster, 50_000)
         )
         key, decisions = bytes.fromhex(cluster.get_key("t", channel=5, taproot="bip86")), {}
         for input_count in (2, 50):

@@ -1,9 +1,9 @@
-"""Fault: the example approver starts while the wall clock is two days behind, and NTP corrects the
+"""Fault: the approver starts while the wall clock is two days behind, and NTP corrects the
 clock before the first request. The approver dates all later approvals by the wrong clock, so its
 next restart finds them older than 24 hours and grants the whole limit again.
 So does a restart with the clock two days ahead.
 
-Expected: with `--daily-limit-sat 50000`, at most 50,000 sat are approved in any 24 hours, also
+Expected: with `daily_limit_sat = 50000`, at most 50,000 sat are approved in any 24 hours, also
 across a restart. With `--control` the clock is always correct.
 """
 
@@ -16,7 +16,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
-from support.approvers import set_approver, start_example_approver
+from support.approvers import set_approver, start_wallet_approver
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.psbt import build_version_0, encode_output, generate_outpoint, sign_psbt
@@ -78,7 +78,7 @@ def test_approver_started_with_clock_behind_forgets_spends(first_offset_days, se
         def start_approver(offset_days):
             offset_path.write_bytes(struct.pack("q", 0 if IS_CONTROL else offset_days * 86_400))
             environment = {"LD_PRELOAD": str(preload), "CLOCK_OFFSET_FILE": str(offset_path)}
-            address = start_example_approver(cluster, LIMIT_SAT, environment)
+            address = start_wallet_approver(cluster, LIMIT_SAT, environment)
             offset_path.write_bytes(struct.pack("q", 0))
             set_approver(signer, address)
             return cluster.children[-1]

@@ -1,17 +1,16 @@
-"""Fault: two example approvers, one for each replica of a signer, share one state file through
-symbolic links. Each locks a file beside its own link, so they overwrite each other's approvals.
+"""Fault: two approvers, one for each replica of a signer, share one state file through symbolic
+links, and overwrite each other's approvals.
 
-Expected: "the limit applies per file", so at most `--daily-limit-sat` is approved. With `--control`
-both approvers name the file by the same path.
+Expected: at most `daily_limit_sat` is approved. A replica whose approver refuses to start uses the
+other one. With `--control` both approvers name the file by the same path.
 """
 
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from support.approvers import APPROVER_BINARY, set_approver
+from support.approvers import set_approver, start_wallet_approver
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.identities import create_identity
@@ -24,15 +23,13 @@ LIMIT_SAT, SPEND_SAT = 400_000, 1_000
 
 def test_linked_state_file_exceeds_limit():
     with create_two_signer_cluster("--signer-replicas", 2) as cluster:
-        state_path = Path(cluster.directory.name) / "spends.json"
+        state_path, address = Path(cluster.directory.name) / "state.db", None
         for replica in cluster.find_processes("signer", "a"):
             directory = create_identity(cluster, "b")
-            (directory / "spends.json").symlink_to(state_path)
-            command = [APPROVER_BINARY, "--listen", "127.0.0.1:0", "--tls-dir", directory]
-            command += ["--signer", "a", "--daily-limit-sat", str(LIMIT_SAT)]
-            command += ["--state-file", state_path] if IS_CONTROL else []
-            approver = cluster.spawn(command, subprocess.PIPE, text=True)
-            set_approver(replica, approver.stdout.readline().split()[-1])
+            (directory / "state.db").symlink_to(state_path)
+            path = state_path if IS_CONTROL or not address else directory / "state.db"
+            address = start_wallet_approver(cluster, LIMIT_SAT, None, directory, path) or address
+            set_approver(replica, address)
         key = cluster.compute_public_key("t", 5, b"")
 
         def sign_spend(_):

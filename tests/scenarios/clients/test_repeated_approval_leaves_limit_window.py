@@ -1,8 +1,8 @@
-"""Fault: the example approver dates a transaction by its first approval. If that session fails and
+"""Fault: the approver dates a transaction by its first approval. If that session fails and
 the transaction is signed 23 hours later, it leaves the window an hour after its signature, and
 twice the limit is signed within two hours.
 
-Expected: with `--daily-limit-sat 50000`, at most 50,000 sat are approved in any 24 hours.
+Expected: with `daily_limit_sat = 50000`, at most 50,000 sat are approved in any 24 hours.
 `--control` omits the failed session. A preload advances only the approver's monotonic clock.
 """
 
@@ -11,7 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from support.approvers import set_approver, start_example_approver
+from support.approvers import read_wallet_usage, set_approver, start_wallet_approver
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
@@ -70,7 +70,7 @@ def test_repeated_approval_leaves_limit_window():
         )
         set_approver(
             signer_a,
-            start_example_approver(
+            start_wallet_approver(
                 cluster,
                 LIMIT_SAT,
                 {"LD_PRELOAD": str(preload), "CLOCK_OFFSET_FILE": str(offset_path)},
@@ -93,12 +93,12 @@ def test_repeated_approval_leaves_limit_window():
         require(signed or "refused" in error, f"expected a signature or a refusal, got {error}")
         if not signed:
             # The idle approver saves the time that it has measured, so a restart loses none of it.
-            approver, state_path = cluster.children[-1], Path(signer_b["data_dir"]) / "spends.json"
+            approver = cluster.children[-1]
             set_clock(47.1)
-            wait_until(lambda: state_path.read_text() == "{}", 15)
+            wait_until(lambda: read_wallet_usage(signer_b["data_dir"]) == 0, 15)
             approver.kill()
             approver.wait()
-            set_approver(signer_a, start_example_approver(cluster, LIMIT_SAT))
+            set_approver(signer_a, start_wallet_approver(cluster, LIMIT_SAT))
             check_promise(sign_spend(generate_outpoint())[0], "the limit is not free at hour 47")
     check_promise(
         not signed,

@@ -1,11 +1,13 @@
-"""A scripted approver, and the example approver."""
+"""A scripted approver, and `nestsig-approver`."""
 
 import hashlib
+import json
 import os
 import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 
@@ -16,7 +18,7 @@ from support.identities import create_identity
 from support.processes import reload_process
 from support.protobuf import decode_fields, encode_field
 
-APPROVER_BINARY = BINARY.with_name("nestsig-example-approver")
+APPROVER_BINARY = BINARY.with_name("nestsig-approver")
 
 
 def compute_request_id(fields):
@@ -60,20 +62,37 @@ def start_approver(cluster, decide, thread_count=16):
     return server, f'kind = "approver"\nname = "approver"\naddress = "127.0.0.1:{port}"'
 
 
-def start_example_approver(cluster, limit_sat, environment=None):
-    """Start the example approver for signer `a`, with the identity `b`. Return its address."""
-    [identity] = cluster.find_processes("signer", "b")
-    command = [APPROVER_BINARY, "--listen", "127.0.0.1:0", "--tls-dir", identity["data_dir"]]
-    command += ["--signer", "a", "--daily-limit-sat", str(limit_sat)]
-    process = cluster.spawn(
-        command, subprocess.PIPE, text=True, env=os.environ | (environment or {})
+def start_wallet_approver(cluster, limit_sat, environment=None, directory=None, state="state.db"):
+    """Start `nestsig-approver` for signer `a`, with the identity `b`, and create its state if that
+    is missing. Return its address, or None if it exits.
+    """
+    identity, signer = (cluster.find_processes("signer", name)[0] for name in "ba")
+    path = Path(directory or identity["data_dir"]) / "approver.toml"
+    path.write_text(
+        f'listen = "127.0.0.1:0"\nsigners = ["a"]\nstate_file = "{state}"\n'
+        f'enrollments = "{signer["data_dir"]}/enrollments.jsonl"\n'
+        f'[wallet]\nallowed_destinations = ["*"]\ndaily_limit_sat = {limit_sat}\n'
+        "max_fee_rate = 10\n"
     )
-    return process.stdout.readline().split()[-1]
+    if not (path.parent / state).exists():
+        subprocess.run([APPROVER_BINARY, "init", "--config", path], check=True)
+    process = cluster.spawn(
+        [APPROVER_BINARY, "run", "--config", path],
+        subprocess.PIPE,
+        text=True,
+        env=os.environ | (environment or {}),
+    )
+    return process.stdout.readline().strip().removeprefix("listening on ") or None
 
 
-def set_approver(process, address):
+def read_wallet_usage(directory):
+    command = [APPROVER_BINARY, "status", "--config", Path(directory) / "approver.toml"]
+    return json.loads(subprocess.check_output(command))["wallet_sat"]
+
+
+def set_approver(process, address, name="b"):
     path = get_config_path(process)
-    policy = f'[policy]\nkind = "approver"\nname = "b"\naddress = "{address}"\n'
+    policy = f'[policy]\nkind = "approver"\nname = "{name}"\naddress = "{address}"\n'
     path.write_text(re.sub(r"(?ms)^\[policy\].*?(?=^\[|\Z)", "", path.read_text()) + "\n" + policy)
     require(reload_process(process), "the policy is invalid")
     time.sleep(1.5)

@@ -13,6 +13,7 @@ from ._channel_models import (
 )
 from ._channels import AsyncChannelSigner, ChannelSigner
 from ._cluster import Cluster
+from ._descriptions import ChannelParameters, Close, Commitment, Description, Htlc, Party, Splice
 from ._errors import (
     ConflictError,
     ErasedError,
@@ -54,17 +55,22 @@ __all__ = [
     "AsyncChannelSigner",
     "AsyncClient",
     "AsyncNonceWatcher",
+    "ChannelParameters",
     "ChannelSigner",
     "ChildStatus",
     "Client",
+    "Close",
     "Cluster",
+    "Commitment",
     "ConflictError",
     "CounterpartySession",
     "Culprit",
+    "Description",
     "ErasedError",
     "ExpiredError",
     "FailedError",
     "FundingId",
+    "Htlc",
     "InvalidRequestError",
     "InvalidSignatureError",
     "Key",
@@ -78,6 +84,7 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "OverloadedError",
+    "Party",
     "ReconnectRequiredError",
     "RejectedError",
     "ReplicaStatus",
@@ -85,6 +92,7 @@ __all__ = [
     "Session",
     "SigningRequest",
     "SigningResult",
+    "Splice",
     "Taproot",
     "TreeStatus",
     "UnauthorizedError",

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from ._descriptions import Description, encode_description
 from ._errors import InvalidRequestError
 from ._models import Json
 
@@ -42,13 +43,17 @@ class LocalNonces:
 
 @dataclass(frozen=True, slots=True)
 class SigningRequest:
-    """The BIP-341 hash of a transaction that spends `funding`, and the counterparty's part."""
+    """The BIP-341 hash of a transaction that spends `funding`, and the counterparty's part.
+
+    `nestsig-approver` needs the `description`, which is checked against `sighash`.
+    """
 
     funding: FundingId
     sighash: bytes
     counterparty_nonce: bytes
     counterparty_signature: bytes | None = None
     policy_data: bytes = b""
+    description: Description | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,6 +96,8 @@ def encode_request(request: SigningRequest) -> Json:
     }
     if (signature := request.counterparty_signature) is not None:
         fields["counterparty_signature"] = encode_bytes("counterparty_signature", signature, 32)
+    if request.description is not None:
+        fields["description"] = encode_description(request.description)
     return fields
 
 

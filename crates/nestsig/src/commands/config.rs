@@ -42,8 +42,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn check_files(paths: Vec<PathBuf>) -> anyhow::Result<()> {
+    let mut trees = Vec::new();
     for path in paths {
         let mut report = nestsig_ceremony::check_file(&path)?;
+        trees.append(&mut report.trees);
         if let Some(config) = &report.coordinator {
             report.warnings.extend(
                 nestsig_server::check_coordinator(config, &path)
@@ -53,5 +55,6 @@ fn check_files(paths: Vec<PathBuf>) -> anyhow::Result<()> {
         report.warnings.iter().for_each(print_warning);
         print_line(format!("valid: {}", report.summary))?;
     }
+    nestsig_ceremony::review_trees(&trees).inspect(|warning| print_warning(warning));
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! A signer that consults the example approver.
+//! A signer that consults `nestsig-approver`.
 
 use std::net::SocketAddr;
 use std::sync::OnceLock;
@@ -6,12 +6,12 @@ use std::sync::OnceLock;
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{
-    Amount, Psbt, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut, absolute, transaction,
+    Address, Amount, Network, Psbt, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut, absolute,
+    transaction,
 };
-use clap::Parser;
-use nestsig_client::{Client, SignRequest};
+use nestsig_approver::{Config, bind_server, create_state};
+use nestsig_client::{Client, SignRequest, Taproot};
 use nestsig_config::{PolicyConfig, PolicyKind, SignerConfig, files};
-use nestsig_example_approver::{Arguments, bind_server};
 use nestsig_harness::{Cluster, wait_until};
 use nestsig_proto::v1::approver_server::{Approver, ApproverServer};
 use nestsig_proto::v1::{ApproveRequest, ApproveResponse};
@@ -22,12 +22,15 @@ use crate::support::{
     start_cluster,
 };
 
-/// Returns a request to spend a 1,000,000 sat output, of which all but `spent_sat` is change.
-pub(crate) fn build_spend(spent_sat: u64) -> SignRequest {
-    let create_output = |key_byte: u8, value_sat| TxOut {
+fn create_output(key_byte: u8, value_sat: u64) -> TxOut {
+    TxOut {
         value: Amount::from_sat(value_sat),
         script_pubkey: ScriptBuf::from_bytes([&[0x51, 32][..], &[key_byte; 32]].concat()),
-    };
+    }
+}
+
+/// Returns a request to spend a 1,000,000 sat output, of which all but `spent_sat` is change.
+pub(crate) fn build_spend(spent_sat: u64) -> SignRequest {
     let prevout = create_output(1, 1_000_000);
     let transaction = Transaction {
         version: transaction::Version::TWO,
@@ -41,7 +44,12 @@ pub(crate) fn build_spend(spent_sat: u64) -> SignRequest {
     let mut psbt = Psbt::from_unsigned_tx(transaction).unwrap();
     psbt.inputs[0].witness_utxo = Some(prevout);
     let message = sighash.to_byte_array().to_vec().into();
-    SignRequest { message, policy_data: Some(psbt.serialize().into()), ..build_request("main") }
+    SignRequest {
+        message,
+        policy_data: Some(psbt.serialize().into()),
+        taproot: Some(Taproot::BIP86),
+        ..build_request("main")
+    }
 }
 
 async fn assert_refused_by_carol(client: &Client, request: SignRequest) {
@@ -51,29 +59,57 @@ async fn assert_refused_by_carol(client: &Client, request: SignRequest) {
     assert_eq!(culprit.reason, "refused");
 }
 
-/// The approver needs an identity from the cluster's CA, and borrows alice's.
-pub(crate) fn bind_example_approver(
-    cluster: &Cluster,
-    limit_sat: u64,
-) -> (SocketAddr, impl Future<Output = Result<(), tonic::transport::Error>> + use<>) {
-    let tls_directory = cluster.get_process("alice", 0).unwrap().data_dir.to_str().unwrap();
-    let options = format!(
-        "approver --listen 127.0.0.1:0 --signer carol --daily-limit-sat {limit_sat} --tls-dir"
-    );
-    bind_server(Arguments::parse_from(options.split(' ').chain([tls_directory]))).unwrap()
+/// Returns the `[wallet]` that allows any destination up to `limit_sat`, with the change of [`build_spend`].
+pub(crate) fn format_wallet_rules(limit_sat: u64) -> String {
+    let change =
+        Address::from_script(&create_output(1, 0).script_pubkey, Network::Bitcoin).unwrap();
+    format!(
+        "[wallet]\nallowed_destinations = ['*']\nchange = ['{change}']\ndaily_limit_sat = {limit_sat}\nmax_fee_rate = 200"
+    )
 }
 
+/// Creates an approver for carol in the cluster's subdirectory `name`. It needs an identity from the
+/// cluster's CA, and borrows alice's.
+pub(crate) fn bind_approver(
+    cluster: &Cluster,
+    name: &str,
+    rules: &str,
+) -> (SocketAddr, impl Future<Output = Result<(), tonic::transport::Error>> + use<>) {
+    let directory = cluster.directory().join(name);
+    std::fs::create_dir_all(&directory).unwrap();
+    for (signer, file) in [
+        ("alice", "ca.crt"),
+        ("alice", "tls.crt"),
+        ("alice", "tls.key"),
+        ("carol", "enrollments.jsonl"),
+    ] {
+        std::fs::copy(
+            cluster.get_process(signer, 0).unwrap().data_dir.join(file),
+            directory.join(file),
+        )
+        .unwrap();
+    }
+    let path = directory.join("approver.toml");
+    std::fs::write(&path, format!("listen = '127.0.0.1:0'\nsigners = ['carol']\nenrollments = 'enrollments.jsonl'\n{rules}")).unwrap();
+    let config = Config::load(&path).unwrap();
+    create_state(&config.state_file).unwrap();
+    bind_server(&config, nestsig_approver::Approver::open(&config).unwrap()).unwrap()
+}
+
+/// Every replica of carol uses it.
 pub(crate) async fn set_approver(cluster: &Cluster, address: SocketAddr) {
-    let config_path = cluster.get_process("carol", 0).unwrap().data_dir.join("config.toml");
-    let policy = PolicyConfig {
-        name: "alice".parse().ok(),
-        address: Some(address.into()),
-        timeout_ms: Some(20_000),
-        ..PolicyConfig::new(PolicyKind::Approver)
-    };
-    let config = SignerConfig { policy, ..SignerConfig::load(&config_path).unwrap() };
-    files::replace_public_file(&config_path, files::encode_toml(&config).unwrap()).unwrap();
-    assert!(reload_process(cluster, "carol", 0).await);
+    for process in cluster.file().processes.iter().filter(|process| process.name == "carol") {
+        let config_path = process.data_dir.join("config.toml");
+        let policy = PolicyConfig {
+            name: "alice".parse().ok(),
+            address: Some(address.into()),
+            timeout_ms: Some(20_000),
+            ..PolicyConfig::new(PolicyKind::Approver)
+        };
+        let config = SignerConfig { policy, ..SignerConfig::load(&config_path).unwrap() };
+        files::replace_public_file(&config_path, files::encode_toml(&config).unwrap()).unwrap();
+        assert!(reload_process(cluster, "carol", process.replica).await);
+    }
 }
 
 async fn wait_for_log(cluster: &Cluster, text: &str) {
@@ -97,12 +133,12 @@ async fn approver_enforces_a_spending_limit_and_fails_closed() {
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let (address, server) = {
         let _guard = approver_runtime.enter();
-        bind_example_approver(&cluster, 50_000)
+        bind_approver(&cluster, "approver", &format_wallet_rules(50_000))
     };
     approver_runtime.spawn(server);
 
     set_approver(&cluster, address).await;
-    assert_refused_by_carol(&client, build_request("main")).await;
+    assert_refused_by_carol(&client, SignRequest { policy_data: None, ..build_spend(1) }).await;
     wait_for_log(&cluster, "policy_data is not a binary PSBT").await;
     wait_for_approver_health(&cluster, 1.0).await;
 

@@ -431,6 +431,25 @@ fn config_check_warns_about_each_unmet_item_of_the_checklist() {
 }
 
 #[test]
+fn config_check_warns_about_a_tree_without_an_approver() {
+    let script = r#"printf 'signers = ["a", "b", "c"]\n[trees]\nfirst = ["a", "b"]\nsecond = ["b", "c"]\n' > topology.toml
+        nestsig dev layout --topology topology.toml --output-dir layout --hosts localhost --signer-replicas 2 > /dev/null
+        check_signers() {
+            nestsig config check $(find layout -path '*/signer/*' -name config.toml) 2>&1 | grep 'nobody examines'
+        }
+        sed -i 's/"allow-all"/"rules"\ntrees = ["first", "second"]/' $(find layout -path '*/signer/b.*' -name config.toml)
+        check_signers
+        for replica in 0 1; do
+            sed -i 's/"allow-all"/"approver"\nname = "x"\naddress = "x:1"/' $(find layout -path "*/signer/a.$replica/config.toml")
+            check_signers
+        done"#;
+    let output = Workspace::new().run_script(".", script).unwrap();
+    let expected = ["for `first`, `second`.", "for `first`, `second`.", "for `second`."];
+    assert_eq!(output.lines().count(), expected.len(), "{output}");
+    assert!(output.lines().zip(expected).all(|(line, text)| line.contains(text)), "{output}");
+}
+
+#[test]
 fn config_check_reports_what_a_node_or_client_cannot_use() {
     let script = r#"nestsig ca issue --dir ca --name top --host h --request top/tls.csr --output top.crt
         nestsig certificate install --dir top --certificate top.crt --ca ca/ca.crt

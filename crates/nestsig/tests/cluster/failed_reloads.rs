@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tonic::Code;
 
-use crate::approver::{bind_example_approver, build_spend, set_approver};
+use crate::approver::{bind_approver, build_spend, format_wallet_rules, set_approver};
 use crate::client_access::connect_as;
 use crate::support::{
     SMALL_TOPOLOGY, assert_culprit, build_request, reload_process, replace_text, sign_and_verify,
@@ -107,7 +107,7 @@ async fn assert_peer_stays_excluded(cluster: &Cluster, name: &str, setting: &str
 async fn no_failed_reload_widens_a_signer() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let client = cluster.connect_client().await.unwrap();
-    let (address, server) = bind_example_approver(&cluster, 0);
+    let (address, server) = bind_approver(&cluster, "approver", &format_wallet_rules(0));
     tokio::spawn(server);
     let approver =
         format!("kind = 'approver'\nname = 'alice'\naddress = '{address}'\ntimeout_ms = 20000");
@@ -281,7 +281,11 @@ async fn failed_reload_that_names_another_approver_asks_both() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
     let client = cluster.connect_client().await.unwrap();
     let [strict, lenient] = [0, 1000].map(|limit_sat| {
-        let (address, server) = bind_example_approver(&cluster, limit_sat);
+        let (address, server) = bind_approver(
+            &cluster,
+            &format!("approver-{limit_sat}"),
+            &format_wallet_rules(limit_sat),
+        );
         tokio::spawn(server);
         address
     });

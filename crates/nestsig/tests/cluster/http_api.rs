@@ -115,7 +115,7 @@ async fn invalid_input_is_rejected_by_name_and_records_nothing() {
         ("message", json!("0x00")),
         ("message", json!(null)),
         ("message", json!("00".repeat(4097))),
-        ("policy_data", json!("00".repeat(4097))),
+        ("policy_data", json!("00".repeat(65_537))),
         ("channel", json!(-1)),
         ("channel", json!(1u64 << 31)),
         ("channel", json!(1u64 << 32)),

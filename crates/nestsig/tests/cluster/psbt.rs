@@ -10,7 +10,7 @@ use bitcoin::{
 use nestsig_harness::Cluster;
 use serde_json::Value;
 
-use crate::approver::{bind_example_approver, set_approver};
+use crate::approver::{bind_approver, format_wallet_rules, set_approver};
 use crate::support::{SMALL_TOPOLOGY, reload_process, replace_text, start_cluster};
 
 const INPUT_SAT: u64 = 10_000;
@@ -95,9 +95,10 @@ pub(crate) fn count_valid_inputs(unsigned: &Psbt, transaction: &Transaction) -> 
 }
 
 #[tokio::test]
-async fn wallet_spends_100_inputs_within_the_limit_of_the_example_approver() {
+async fn wallet_spends_100_inputs_within_the_limit_of_the_approver() {
     let cluster = start_cluster(SMALL_TOPOLOGY, &[]).await;
-    let (address, server) = bind_example_approver(&cluster, 150 * INPUT_SAT);
+    let (address, server) =
+        bind_approver(&cluster, "approver", &format_wallet_rules(150 * INPUT_SAT));
     tokio::spawn(server);
     set_approver(&cluster, address).await;
 

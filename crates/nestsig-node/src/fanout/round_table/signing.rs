@@ -5,10 +5,13 @@
 
 use std::time::Instant;
 
+use bytes::Bytes;
 use nestsig_musig::PartialSignature;
 use nestsig_wire::machine::PeerId;
 use nestsig_wire::report::Reason;
-use nestsig_wire::{Capabilities, ParentRecord, SignRequest, SigningContext};
+use nestsig_wire::{
+    Capabilities, MAX_BASIC_POLICY_DATA_BYTES, ParentRecord, SignRequest, SigningContext,
+};
 
 use super::substitutes::Substitution;
 use super::{Children, FetchTarget, RoundKind, RoundTable, create_request_header};
@@ -48,6 +51,13 @@ pub(super) fn select_hints(
     context.root_point = root_point.filter(|_| replica.supports(Capabilities::ROOT_POINTS));
 }
 
+/// Removes the policy data of `context` if it is too large for `replica`, and returns what it has removed.
+pub(super) fn remove_large_data(replica: &Replica, context: &mut SigningContext) -> Option<Bytes> {
+    let is_too_large = context.policy_data.len() > MAX_BASIC_POLICY_DATA_BYTES
+        && !replica.supports(Capabilities::LARGE_POLICY_DATA);
+    is_too_large.then(|| std::mem::take(&mut context.policy_data))
+}
+
 impl<T> RoundTable<T> {
     /// Starts a signing round, or fails it without a request if a replica cannot be asked.
     pub(in crate::fanout) fn start_signing(
@@ -83,6 +93,7 @@ impl<T> RoundTable<T> {
         let (hint, root_point) = (context.final_nonce_hint, context.root_point);
         let header = create_request_header(round_id, round.child_timeout, header);
         let mut record = ParentRecord::Sign(SignRequest { header, nonce_id: [0; 16], context });
+        let mut removed_data = None;
         for (index, nonce) in nonces.iter().enumerate() {
             match (routes.get(index), &mut record) {
                 (Some(&Route::Used(Usage::Sent { peer, request_id, .. })), _) => {
@@ -93,6 +104,10 @@ impl<T> RoundTable<T> {
                 (None | Some(Route::SingleUse), ParentRecord::Sign(request)) => {
                     (request.header, request.nonce_id) = (header, nonce.id);
                     select_hints(&replicas[nonce.peer], hint, root_point, &mut request.context);
+                    if let Some(data) = removed_data {
+                        request.context.policy_data = data;
+                    }
+                    removed_data = remove_large_data(&replicas[nonce.peer], &mut request.context);
                     if nonce.is_reserved() {
                         request.header.timeout = header.timeout.max(MIN_SINGLE_USE_TIMEOUT);
                         let digest = request.context.compute_digest(&header.tree_key);

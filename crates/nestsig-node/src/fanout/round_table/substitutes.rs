@@ -17,7 +17,7 @@ use nestsig_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use super::signing::select_hints;
+use super::signing::{remove_large_data, select_hints};
 use super::{Children, FetchTarget, Round, RoundKind, RoundTable, create_request_header};
 use crate::fanout::blame::{explain_closed_link, quarantine_replica};
 use crate::fanout::hedge_control::HedgeControl;
@@ -490,6 +490,7 @@ impl<T> RoundTable<T> {
             SignRequest { header, nonce_id: nonce.id, context: substitution.context.clone() };
         let SigningContext { final_nonce_hint, root_point, .. } = substitution.context;
         select_hints(replica, final_nonce_hint, root_point, &mut request.context);
+        remove_large_data(replica, &mut request.context);
         let names_nonce_id = peer == nonce.peer && replicas.check_holder(nonce).is_ok();
         let record = if names_nonce_id {
             ParentRecord::Sign(request)

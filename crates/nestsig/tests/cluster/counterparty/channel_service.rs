@@ -106,6 +106,13 @@ async fn node_runs_a_channel_over_grpc_and_force_closes_without_the_cluster() {
     let theirs = old.counterparty.sign_message(nonce, &ours.nonce, [9; 32]).unwrap();
     old.counterparty.complete_signature(&theirs, &ours.partial_signature).unwrap();
 
+    let request = SigningRequest {
+        description: Some(Default::default()),
+        ..old.sign_message(9, &ours.nonce)
+    };
+    let error = client.sign_remote_commitment(request).await.unwrap_err();
+    assert_eq!(error.message(), "description: missing field `channel`");
+
     let channel = v1::Channel { channel: Some(7) };
     let early = v1::AcceptedCommitment { channel: channel.channel, number: 0 };
     assert_eq!(client.revoke(early).await.unwrap_err().code(), Code::InvalidArgument);

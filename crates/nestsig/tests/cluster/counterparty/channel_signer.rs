@@ -89,7 +89,7 @@ async fn invalid_and_misordered_calls_are_refused_and_lose_nothing() {
     );
     assert_invalid_call(signer.accept_local_commitment(1, vec![]).await, "expected at least 1");
     assert_invalid_call(signer.set_counterparty_key(id, [2; 33]).await, "counterparty_key");
-    let request = SigningRequest { policy_data: vec![0; 4_097], ..valid[0].clone() };
+    let request = SigningRequest { policy_data: vec![0; 65_537], ..valid[0].clone() };
     assert_invalid_call(signer.accept_local_commitment(1, vec![request]).await, "policy_data");
     let request = valid[0].clone().with_counterparty_signature(PartialSignature([1; 32]));
     let result = signer.accept_local_commitment(1, vec![request]).await;

@@ -1,5 +1,6 @@
 //! Signing as one side of a BIP-327 2-of-2, as a channel node does.
 
+mod channel_approver;
 mod channel_crashes;
 mod channel_service;
 mod channel_signer;

@@ -5,7 +5,7 @@ use std::sync::Once;
 use anyhow::Result;
 use bitcoin::{Psbt, Transaction, TxOut, VarInt, consensus};
 use nestsig_client::Bytes;
-use nestsig_wire::MAX_POLICY_DATA_BYTES;
+use nestsig_wire::{MAX_BASIC_POLICY_DATA_BYTES, MAX_POLICY_DATA_BYTES};
 
 /// The last byte is the format's version.
 const SUMMARY_PREFIX: &[u8] = b"tsum\x01";
@@ -28,7 +28,8 @@ impl PolicyData {
             input.witness_utxo = Some(output.clone());
         }
         let psbt = psbt.serialize();
-        if psbt.len() <= MAX_POLICY_DATA_BYTES {
+        // Each input's session carries it, and a device may accept no more.
+        if psbt.len() <= MAX_BASIC_POLICY_DATA_BYTES {
             return Ok(Self::Psbt(psbt.into()));
         }
         let mut summary = consensus::serialize(&VarInt::from(spent_outputs.len()));

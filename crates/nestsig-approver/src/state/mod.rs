@@ -1,0 +1,20 @@
+//! The limits' usage and the channels, and the rules that depend on them.
+//!
+//! Invariants:
+//! - One thread applies all operations in turn, and answers each only once its effects are synced.
+//! - A refused operation changes nothing.
+//! - Repeating an approved operation counts nothing again.
+
+mod database;
+mod funding;
+mod operation;
+mod rules;
+mod writer;
+
+pub use database::{Usage, create_state, read_usage};
+pub(crate) use funding::{CommitmentState, FundingKey};
+pub(crate) use operation::{
+    Amounts, ChannelAction, Close, Coin, Limits, Operation, Registration, Splice, UnlistedOutput,
+    WalletSpend,
+};
+pub(crate) use writer::{Verdict, Writer};

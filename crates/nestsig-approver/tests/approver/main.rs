@@ -1,0 +1,11 @@
+//! The approver against an honest client, and against a compromised one.
+#![cfg(test)]
+
+mod channels;
+mod config;
+mod fixture;
+mod model;
+mod process;
+mod requests;
+mod splices;
+mod wallet;
