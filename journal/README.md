@@ -23,6 +23,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [binding-sign](binding-sign.md) | One trip for a session with a reserved nonce, in place of checks and takeovers |
 | [fetch](fetch.md) | Groups rebuild their part of a reservation |
 | [substitutes](substitutes.md) | Hedges of sessions with a reserved nonce |
+| [reservations-at-risk](reservations-at-risk.md) | Showing a loss before it happens, and listing reservations |
 | [quota-reconciliation](quota-reconciliation.md) | Listing what the tree holds, in place of a log of cancellations |
 | [channel-signer](channel-signer.md) | A library that keeps a channel node's rules of order and recovery |
 | [signer-isolation](signer-isolation.md) | What a secret key must trust |

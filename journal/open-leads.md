@@ -32,6 +32,5 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Stores | Without the right `record.keys`, a lossy `store recover` discards every unreadable record that an unacknowledged intent lists, also one that an earlier insertion had confirmed. |
 | Stores | By reading, a member with too little space to convert its Raft log, but enough not to count as full, fails to open instead of serving reads. A conversion never resumes, and that of a large log was not timed. |
 | Stores | By reading, the conversion refuses a Raft log with the gap that `21bc6881` can leave behind [a tail of a higher term](raft-higher-term-tail.md). That member must be emptied. |
-| Simulator | At 8b682feb, seed 425 fails: a group whose parent sends only queries answers `unknown` for a part that a replicated child without tags has lost, so its session stays `late`. |
 | Simulator | Seeds 237 and 1100 have failed with one late call below the capacity, at a timeout of 200 ms. |
 | Reservations | A pass just before the grace period of an unrecorded reservation ends delays its release by 10 minutes. |

@@ -16,6 +16,7 @@ const URL_PATH_FIELDS: &[&str] = &[
     "GetFundingKeyRequest.tree",
     "GetKeyRequest.tree",
     "GetNonceEpochRequest.tree",
+    "ListNoncesRequest.tree",
     "NonceRequest.nonce_id",
     "ReserveNonceRequest.nonce_id",
     "SessionRequest.session_id",

@@ -101,6 +101,20 @@ impl Connection {
     }
 
     /// An item that is out of range gets its own error, like one that the coordinator rejects.
+    fn start_listing(
+        &self,
+        tree: String,
+        state: Option<String>,
+        page_token: Option<Vec<u8>>,
+        tag: Option<u64>,
+    ) -> PyResult<Task> {
+        let client = self.client.clone();
+        self.spawn_task(tag, async move {
+            let filter = state.as_deref().map(str::parse).transpose()?;
+            client.list_nonces(&tree, filter, page_token).await
+        })
+    }
+
     fn start_batch(
         &self,
         method: &str,

@@ -64,6 +64,11 @@ impl Watcher {
         Ok(self.watcher.take_ended_ids())
     }
 
+    fn list_at_risk_ids(&self) -> PyResult<Vec<String>> {
+        self.connection.get().check_process()?;
+        Ok(self.watcher.list_at_risk_ids())
+    }
+
     fn track_nonce(&self, nonce_id: &str) {
         self.watcher.track_nonce(nonce_id);
     }

@@ -64,6 +64,7 @@ impl AuditEntry {
             Request::ReserveNonce(_) => ("reserve_nonce", None),
             Request::GetNonce(_) => ("get_nonce", None),
             Request::ReleaseNonce(_) => ("release_nonce", None),
+            Request::ListNonces(_) => ("list_nonces", None),
             Request::GetNonceEpoch(_) => ("get_nonce_epoch", None),
             Request::GetStatus(_) => ("get_status", None),
         };

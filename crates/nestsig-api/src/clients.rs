@@ -125,6 +125,7 @@ fn get_call_kind(request: &Request) -> CallKind {
         | Request::ReserveNonce(_)
         | Request::GetNonce(_)
         | Request::ReleaseNonce(_)
+        | Request::ListNonces(_)
         | Request::GetNonceEpoch(_) => CallKind::Counterparty,
         Request::GetStatus(_) => CallKind::Status,
     }

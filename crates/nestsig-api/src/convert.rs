@@ -56,6 +56,11 @@ pub(crate) fn parse_request(request: Request) -> Result<(Call, Duration)> {
         Request::ReleaseNonce(request) => {
             (request.timeout_ms, Call::ReleaseNonce { nonce_id: request.nonce_id })
         }
+        Request::ListNonces(v1::ListNoncesRequest { tree, page_token, timeout_ms }) => {
+            let page_token =
+                page_token.map(|token| parse_array("page_token", &token)).transpose()?;
+            (timeout_ms, Call::ListNonces { tree, page_token: page_token.unwrap_or_default() })
+        }
         Request::GetNonceEpoch(request) => (None, Call::GetNonceEpoch { tree: request.tree }),
         Request::GetStatus(_) => (None, Call::GetStatus),
     };
@@ -167,7 +172,7 @@ fn convert_answer(answer: Answer) -> Response {
             funding_key: copy_bytes(reservation.funding_key),
             public_nonce: copy_bytes(reservation.public_nonce),
         }),
-        Answer::ReservationState(reservation, state, (tree, channel)) => {
+        Answer::ReservationState(reservation, state, details) => {
             let (state, session_id) = match state {
                 ReservationState::Live => (v1::NonceState::Live, None),
                 ReservationState::Unknown => (v1::NonceState::Unknown, None),
@@ -182,10 +187,15 @@ fn convert_answer(answer: Answer) -> Response {
                 public_nonce: copy_bytes(reservation.public_nonce),
                 state: state.into(),
                 session_id,
-                tree: tree.as_deref().map(str::to_owned),
-                channel: Some(channel),
+                tree: details.tree.as_deref().map(str::to_owned),
+                channel: Some(details.channel),
+                at_risk: details.is_at_risk.then_some(true),
             })
         }
+        Answer::NoncePage(nonce_ids, next_page_token) => Response::NoncePage(v1::NoncePage {
+            nonce_ids,
+            next_page_token: next_page_token.map(copy_bytes),
+        }),
         Answer::NonceEpoch(epoch) => {
             Response::NonceEpoch(v1::NonceEpoch { epoch: copy_bytes(epoch) })
         }
@@ -239,6 +249,7 @@ fn convert_child(child: ChildStatus) -> v1::ChildStatus {
         state: replica.state.into(),
         latency_ms: replica.latency.as_micros() as f64 / 1e3,
         installation_id: replica.installation_id.map(copy_bytes),
+        replicated: replica.is_replicated.then_some(true),
     });
     v1::ChildStatus {
         replicas: replicas.collect(),

@@ -132,6 +132,7 @@ implement_coordinator! {
     reserve_nonce: ReserveNonce(ReserveNonceRequest) -> Reservation,
     get_nonce: GetNonce(NonceRequest) -> NonceStatus,
     release_nonce: ReleaseNonce(NonceRequest) -> NonceStatus,
+    list_nonces: ListNonces(ListNoncesRequest) -> NoncePage,
     get_nonce_epoch: GetNonceEpoch(GetNonceEpochRequest) -> NonceEpoch,
     get_status: GetStatus(GetStatusRequest) -> CoordinatorStatus,
 }

@@ -15,7 +15,8 @@ use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{
     CounterpartySignRequest, Error, ErrorCode, GetFundingKeyRequest, GetKeyRequest,
-    GetNonceEpochRequest, NonceRequest, ReserveNonceRequest, SessionRequest, SignRequest,
+    GetNonceEpochRequest, ListNoncesRequest, NonceRequest, ReserveNonceRequest, SessionRequest,
+    SignRequest,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub(crate) fn build_router(api: Api) -> Router {
     let nonce_epoch = route_call(M::GET, |tree, input| {
         Request::GetNonceEpoch(GetNonceEpochRequest { tree, ..input })
     });
+    let list_nonces =
+        route_call(M::GET, |tree, input| Request::ListNonces(ListNoncesRequest { tree, ..input }));
     let sign =
         route_call(M::PUT, |session_id, input| Request::Sign(SignRequest { session_id, ..input }));
     let get_session = route_call(M::GET, |session_id, input| {
@@ -84,6 +87,7 @@ pub(crate) fn build_router(api: Api) -> Router {
         .route("/v1/trees/{tree}/key", key)
         .route("/v1/trees/{tree}/funding-key", funding_key)
         .route("/v1/trees/{tree}/nonce-epoch", nonce_epoch)
+        .route("/v1/trees/{tree}/nonces", list_nonces)
         .merge(route_id("/v1/sessions/", sign.merge(get_session).merge(erase_session)))
         .merge(route_id("/v1/counterparty-sessions/", sign_with_counterparty))
         .merge(route_id("/v1/nonces/", reserve_nonce.merge(get_nonce).merge(release_nonce)))

@@ -17,8 +17,9 @@ use crate::verification::Expectation;
 use crate::{
     Bytes, ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error,
     ErrorCode, FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest,
-    GetStatusRequest, Key, NonceEpoch, NonceRequest, NonceStatus, Request, Reservation,
-    ReserveNonceRequest, Response, Session, SessionRequest, SignRequest, Taproot, TreePins,
+    GetStatusRequest, Key, ListNoncesRequest, NonceEpoch, NoncePage, NonceRequest, NonceStatus,
+    Request, Reservation, ReserveNonceRequest, Response, Session, SessionRequest, SignRequest,
+    Taproot, TreePins,
 };
 
 type Result<T, E = Error> = std::result::Result<T, E>;
@@ -464,6 +465,12 @@ impl Client {
         let requests = nonce_ids.iter().map(|id| wrap_request(self.build_nonce_request(id)));
         let execute = |request| async move { execute_typed!(self, request, NonceStatus) };
         execute_batch(requests.collect(), execute).await
+    }
+
+    /// Returns a page of the IDs of the reservations that the nodes of a tree hold.
+    pub async fn list_nonce_ids(&self, mut request: ListNoncesRequest) -> Result<NoncePage> {
+        request.timeout_ms = request.timeout_ms.or(self.timeout_ms);
+        execute_typed!(self, Request::ListNonces(request), NoncePage)
     }
 
     /// Like [`Self::get_nonce_epoch`], only on the coordinator at `coordinator_index`.

@@ -410,6 +410,7 @@ pub(crate) fn find_timeout_field(request: &mut Request) -> Option<&mut Option<u3
             Some(&mut request.timeout_ms)
         }
         Request::ReserveNonce(request) => Some(&mut request.timeout_ms),
+        Request::ListNonces(request) => Some(&mut request.timeout_ms),
         Request::GetNonce(request) | Request::ReleaseNonce(request) => {
             Some(&mut request.timeout_ms)
         }

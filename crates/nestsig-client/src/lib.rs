@@ -29,6 +29,7 @@ mod connection;
 mod dispatcher;
 mod driver;
 mod fork;
+mod listing;
 pub mod metrics;
 mod pins;
 mod reply_format;
@@ -42,13 +43,14 @@ pub use cluster::{
 };
 pub use connection::parse_target;
 pub use fork::{ForkGuard, delay_fork, prepare_fork};
+pub use listing::{NonceFilter, StatusPage};
 pub use nestsig_proto::v1::call::Request;
 pub use nestsig_proto::v1::reply::Response;
 pub use nestsig_proto::v1::{
     ChildStatus, CoordinatorStatus, CounterpartySignRequest, Culprit, Erasure, Error, ErrorCode,
     FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest, GetStatusRequest, Key,
-    NonceEpoch, NonceRequest, NonceState, NonceStatus, ReplicaStatus, Reservation,
-    ReserveNonceRequest, Session, SessionRequest, SignRequest, Taproot, TreeStatus,
+    ListNoncesRequest, NonceEpoch, NoncePage, NonceRequest, NonceState, NonceStatus, ReplicaStatus,
+    Reservation, ReserveNonceRequest, Session, SessionRequest, SignRequest, Taproot, TreeStatus,
 };
 pub use pins::TreePins;
 pub use watcher::{FinalScan, NonceWatcher};

@@ -50,6 +50,7 @@ fn check_format(request: &Request, response: &Response) -> Result<(), String> {
             check_length("public_nonce", 66, &status.public_nonce)
         }
         (Request::GetNonceEpoch(_), Response::NonceEpoch(_))
+        | (Request::ListNonces(_), Response::NoncePage(_))
         | (Request::GetStatus(_), Response::CoordinatorStatus(_))
         | (_, Response::Error(_)) => Ok(()),
         _ => Err(TYPE_MISMATCH.into()),

@@ -29,7 +29,10 @@ impl Expectation {
     /// Returns `None` if the reply has nothing to check. Fails if `request` needs a missing pin.
     pub(crate) fn new(request: &Request, pins: &Arc<TreePins>) -> Result<Option<Arc<Self>>, Error> {
         let pins = match request {
-            Request::GetSession(_) | Request::EraseSession(_) | Request::GetNonceEpoch(_) => {
+            Request::GetSession(_)
+            | Request::EraseSession(_)
+            | Request::ListNonces(_)
+            | Request::GetNonceEpoch(_) => {
                 return Ok(None);
             }
             // The caller's key takes the role of a pin.

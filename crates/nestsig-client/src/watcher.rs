@@ -1,4 +1,4 @@
-//! Finds the reservations that were lost.
+//! Finds the reservations that were lost, or are at risk.
 //!
 //! Invariant: every tracked reservation is queried after its tracking starts, and after any
 //! coordinator's nonce epoch changes, until some coordinator knows its state. Each coordinator is
@@ -9,7 +9,7 @@
 mod table;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tokio::sync::Notify;
@@ -24,6 +24,8 @@ use crate::{Client, Error, ErrorCode, GetNonceEpochRequest, Reservation, Reserve
 const QUERY_BATCH_SIZE: usize = 2_048;
 /// The longest delay of a new reservation's query. One that is untracked earlier needs none.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause between the queries of the reservations whose only holder is silent.
+const SILENT_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_WAIT_MS: u32 = 1_000;
 /// The polls without a wait that follow an `overloaded` one. They are not limited as long polls are.
 const SHORT_POLL_COUNT: u32 = 60;
@@ -124,6 +126,12 @@ impl NonceWatcher {
         self.scanner.lock_table().take_ended_ids()
     }
 
+    /// Returns the tracked reservations whose only holder is silent or cordoned, by their latest queries. They may
+    /// still sign. Replace them before that holder restarts.
+    pub fn list_at_risk_ids(&self) -> Vec<String> {
+        self.scanner.lock_table().list_at_risk_ids()
+    }
+
     /// Returns what [`Self::wait_for_losses`] would return without waiting.
     pub fn take_result(&self) -> Option<Result<Vec<String>, Error>> {
         self.scanner.lock_table().take_result()
@@ -153,6 +161,7 @@ impl NonceWatcher {
             }
         }
         let mut table = scanner.lock_table();
+        table.enqueue_silent();
         let unknown_ids = table.take_queries(usize::MAX).into_iter().map(|query| query.nonce_id);
         FinalScan {
             unknown_ids: unknown_ids.collect(),
@@ -175,6 +184,7 @@ impl Scanner {
     async fn run_queries(self: Arc<Self>) {
         let mut polls = JoinSet::new();
         self.lock_table().insert_tree(&self.tree);
+        let mut queried_at = Instant::now();
         loop {
             for tree in self.lock_table().take_new_trees() {
                 for index in 0..self.client.get_coordinator_count() {
@@ -183,6 +193,12 @@ impl Scanner {
             }
             let queries = self.lock_table().take_queries(QUERY_BATCH_SIZE);
             self.query_batch(&queries).await;
+            if queries.len() == QUERY_BATCH_SIZE {
+                queried_at = Instant::now();
+            } else if queried_at.elapsed() >= SILENT_QUERY_INTERVAL {
+                queried_at = Instant::now();
+                self.lock_table().enqueue_silent();
+            }
             if queries.len() < QUERY_BATCH_SIZE {
                 let _ = tokio::time::timeout(QUERY_INTERVAL, self.has_queries.notified()).await;
             }
@@ -197,8 +213,7 @@ impl Scanner {
             if let Some(tree) = result.as_ref().ok().and_then(|status| status.tree.as_deref()) {
                 self.record_tree(&query.nonce_id, tree);
             }
-            let state = result.map(|status| status.state());
-            needs_retry |= !self.lock_table().record_query(&query.nonce_id, state);
+            needs_retry |= !self.lock_table().record_status(&query.nonce_id, result);
         }
         self.has_results.notify_waiters();
         if needs_retry {

@@ -55,6 +55,7 @@ use self::peers::PeerStatuses;
 use self::reservation::Reserving;
 use self::reservation::commitment::aggregate_commitments;
 use self::reservation::labels::LabelKey;
+use self::reservation::listing::NonceListing;
 pub use self::reservation::reconciliation::RECONCILIATION_INTERVAL;
 use self::reservation::reconciliation::{PAGE_TIMEOUT, Reconciler, ReconcilerCommand};
 use self::reservation::reservation_state::{Intent, ReservationCall};
@@ -411,6 +412,11 @@ impl Coordinator {
             Call::EraseSession { session_id } => {
                 route_task(Box::new(Erasure::new(origin, session_id)))
             }
+            Call::ListNonces { tree, page_token } => {
+                let tree = find_tree(&tree)?;
+                let tree_id = tree.id;
+                Route::Task(Box::new(NonceListing::new(origin, tree, page_token)), tree_id, 0)
+            }
             Call::GetNonce { nonce_id } => route_reservation(origin, nonce_id, Intent::Query),
             Call::ReleaseNonce { nonce_id } => route_reservation(origin, nonce_id, Intent::Release),
         })
@@ -505,9 +511,12 @@ impl Coordinator {
             reconciler.request_pass(now);
         }
         loop {
-            if let Some(page) = dispatcher.rounds.fanout.pop_merged_page() {
+            while let Some(page) = dispatcher.rounds.fanout.pop_merged_page() {
                 let label_key = dispatcher.label_key.as_ref();
-                reconciler.handle_page(now, page, |entry| label_key?.open_label(entry));
+                match dispatcher.pending_pages.finish_page(&page, label_key) {
+                    Some(event) => dispatcher.rounds.events.push_back(event),
+                    None => reconciler.handle_page(now, page, |entry| label_key?.open_label(entry)),
+                }
             }
             match reconciler.pop_command(now) {
                 None => return,
@@ -701,6 +710,7 @@ impl StateMachine for Coordinator {
         );
         self.timers.drop_unneeded(|id| self.tasks.contains_task(id));
         self.advance_reconciler(now);
+        self.deliver_queued_events(now);
 
         let fanout = &mut self.dispatcher.rounds.fanout;
         let has_missed_tick = fanout.run_heartbeats(now, self.peers.has_missing_replica(now));

@@ -16,6 +16,7 @@ use crate::blame::{Blame, Evidence, Inquiry};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::reservation::commitment::Commitment;
 use crate::reservation::holder_failure::Loss;
+use crate::reservation::listing::ListedPage;
 use crate::session::attempt::{Attempt, NewAttempt, SessionRequest};
 use crate::trees::Tree;
 
@@ -73,8 +74,11 @@ pub(crate) enum Event {
     /// The worst state of a reserved nonce's parts.
     Queried(NonceState),
     Fetched(FetchResult),
+    Listed(Result<ListedPage, CallError>),
     /// The attempt with a reserved nonce has failed.
     Unsigned(Blame),
+    /// A session's fetch has waited in vain for this holder, which has been silent for this long.
+    HolderSilent(Culprit, Duration),
     /// The answer to an inquiry, or the verdict on a child that fails every request while the task waits.
     Blamed(Blame),
 }
@@ -84,6 +88,8 @@ pub(crate) enum FetchResult {
     /// Its parts, each under the ID that its present holder knows.
     Found(Vec<ReservedPart>),
     Lost(Loss),
+    /// The only holder of a part is silent. A session's fetch fails with that node instead.
+    Silent,
     Unknown,
 }
 
@@ -146,6 +152,8 @@ pub(crate) enum TreeCommand {
     },
     /// Asks the holders of a reserved nonce for its state by a deadline.
     Query(Arc<Tree>, Arc<ReservationRecord>, Instant),
+    /// Asks all children for a page of their reservations, from an attempt ID on and by a deadline.
+    List(AttemptId, Instant),
     /// Tells the signers to discard the nonce that they reserved under an attempt, in a tree or else anywhere.
     Cancel(Option<Arc<Tree>>, AttemptId),
     /// Cancels every attempt of `owner` to reserve `nonce_id`, recorded or not, in `tree` or else anywhere.

@@ -28,6 +28,7 @@ pub(crate) fn validate_call(call: &Call, timeout: Duration) -> Result<(), CallEr
         }
         Call::GetKey { .. }
         | Call::GetFundingKey { .. }
+        | Call::ListNonces { .. }
         | Call::GetNonceEpoch { .. }
         | Call::GetStatus => Ok(()),
     }

@@ -211,9 +211,13 @@ fn child_records_match_their_snapshots() {
         ChildRecord::PartialSignature { request_id, signature: [0x44; 32] },
         "03 0000000000000102 44*32",
     );
-    for (state, code) in
-        [(NonceState::Live, "00"), (NonceState::Unknown, "01"), (NonceState::Lost, "02")]
-    {
+    for (state, code) in [
+        (NonceState::Live, "00"),
+        (NonceState::Unknown, "01"),
+        (NonceState::Lost, "02"),
+        (NonceState::AtRisk, "03"),
+        (NonceState::Silent, "04"),
+    ] {
         assert_link_record(
             ChildRecord::NonceState { request_id, state },
             &format!("04 0000000000000102 {code}"),

@@ -23,6 +23,7 @@ impl Request {
             Self::Sign(request) => Some(&request.tree),
             Self::SignWithCounterparty(request) => Some(&request.tree),
             Self::ReserveNonce(request) => Some(&request.tree),
+            Self::ListNonces(request) => Some(&request.tree),
             Self::GetNonceEpoch(request) => Some(&request.tree),
             Self::GetSession(_)
             | Self::EraseSession(_)

@@ -40,7 +40,9 @@ pub enum Call {
     GetNonce { nonce_id: String },
     /// [`Answer::ReservationState`]: discards a reserved nonce, unless a session consumed it.
     ReleaseNonce { nonce_id: String },
-    /// [`Answer::NonceEpoch`]: a value that changes whenever reservations of `tree` may be lost.
+    /// [`Answer::NoncePage`]: the reservations that the nodes of `tree` hold, from `page_token` on.
+    ListNonces { tree: String, page_token: AttemptId },
+    /// [`Answer::NonceEpoch`]: a value that changes whenever reservations of `tree` may be lost or at risk.
     GetNonceEpoch { tree: String },
     /// [`Answer::Status`]: the health of the caller's trees.
     GetStatus,
@@ -78,6 +80,7 @@ impl Call {
             | Self::ReleaseNonce { nonce_id } => Some(nonce_id),
             Self::GetKey { .. }
             | Self::GetFundingKey { .. }
+            | Self::ListNonces { .. }
             | Self::GetNonceEpoch { .. }
             | Self::GetStatus => None,
         }
@@ -130,9 +133,10 @@ pub enum Answer {
     Erased,
     /// A durably recorded reservation.
     Reservation(Reservation),
-    /// A reservation, its current state, and the tree and channel of its funding key. It has no
-    /// tree if none with its key is configured, since the recorded name may now have another key.
-    ReservationState(Reservation, ReservationState, (Option<Arc<str>>, u32)),
+    /// A reservation and its current state.
+    ReservationState(Reservation, ReservationState, ReservationDetails),
+    /// Nonce IDs, and the token of the next page unless this is the last.
+    NoncePage(Vec<String>, Option<AttemptId>),
     /// The tree's current nonce epoch.
     NonceEpoch(Epoch),
     /// Health as far as the caller may see it.
@@ -164,6 +168,18 @@ impl Reservation {
     pub fn get_funding_key(&self) -> Option<[u8; 33]> {
         Some(self.funding_key).filter(|key| *key != [0; _])
     }
+}
+
+/// What a query tells about a reservation besides its state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReservationDetails {
+    /// The tree of its funding key. It has none if no tree with its key is configured, since the recorded name
+    /// may now have another key.
+    pub tree: Option<Arc<str>>,
+    /// The channel of its funding key.
+    pub channel: u32,
+    /// Whether the only holder of a part is silent or cordoned.
+    pub is_at_risk: bool,
 }
 
 /// The state of a reservation.
@@ -424,6 +440,8 @@ pub struct ReplicaStatus {
     pub latency: Duration,
     /// What identifies it at every parent, once it has answered.
     pub installation_id: Option<InstallationId>,
+    /// Whether its siblings can sign with the nonces that it reserves.
+    pub is_replicated: bool,
 }
 
 impl From<nestsig_musig::Error> for CallError {

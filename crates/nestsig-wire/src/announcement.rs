@@ -50,6 +50,8 @@ impl Capabilities {
     /// [`ParentRecord::FetchAndSign`](crate::ParentRecord::FetchAndSign), and
     /// [`FetchRequest::accepts_cached`](crate::FetchRequest::accepts_cached).
     pub const FETCH_AND_SIGN: Self = Self(1 << 44);
+    /// [`ParentRecord::Assess`](crate::ParentRecord::Assess).
+    pub const ASSESSMENTS: Self = Self(1 << 45);
     /// [`ParentRecord::Reserve`](crate::ParentRecord::Reserve) and `List`.
     pub const LISTS: Self = Self(1 << 39);
     /// `policy_data` of up to [`MAX_POLICY_DATA_BYTES`](crate::MAX_POLICY_DATA_BYTES).
@@ -69,6 +71,7 @@ impl Capabilities {
             | Self::ROOT_POINTS.0
             | Self::REPLICA_TAGS.0
             | Self::LISTS.0
+            | Self::ASSESSMENTS.0
             | Self::FETCH.0
             | Self::FETCH_AND_SIGN.0
             | Self::BINDING.0,

@@ -60,11 +60,27 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NonceState {
     /// Every signer below holds its part.
-    Live = 0,
+    Live,
+    /// Like `Live`, but the only holder of a part expects to lose it. It answers only an `Assess`.
+    AtRisk,
     /// A node below did not answer.
-    Unknown = 1,
+    Unknown,
+    /// Like `Unknown`, and no replica can replace that node. It answers only a `Fetch`.
+    Silent,
     /// A node below no longer holds its part.
-    Lost = 2,
+    Lost,
+}
+
+impl NonceState {
+    fn to_byte(self) -> u8 {
+        match self {
+            Self::Live => 0,
+            Self::Unknown => 1,
+            Self::Lost => 2,
+            Self::AtRisk => 3,
+            Self::Silent => 4,
+        }
+    }
 }
 
 const HELLO: u8 = 1;
@@ -104,7 +120,7 @@ impl Record for ChildRecord {
             Self::NonceState { request_id, state } => {
                 buffer.put_u8(NONCE_STATE);
                 buffer.put_u64(*request_id);
-                buffer.put_u8(*state as u8);
+                buffer.put_u8(state.to_byte());
             }
             Self::Failure { request_id, failure } => {
                 buffer.put_u8(FAILURE);
@@ -158,6 +174,8 @@ impl Record for ChildRecord {
                     0 => NonceState::Live,
                     1 => NonceState::Unknown,
                     2 => NonceState::Lost,
+                    3 => NonceState::AtRisk,
+                    4 => NonceState::Silent,
                     value => return Err(DecodeError::UnknownTag { field: "nonce state", value }),
                 },
             },

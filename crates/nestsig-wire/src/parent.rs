@@ -41,6 +41,8 @@ pub enum ParentRecord {
     Sign(SignRequest),
     /// Asks whether a reserved nonce can still sign.
     Query { request_id: u64, timeout: Duration, nonce_id: NonceId },
+    /// A `Query` whose sender also accepts [`NonceState::AtRisk`](crate::NonceState::AtRisk).
+    Assess { request_id: u64, timeout: Duration, nonce_id: NonceId },
     /// Asks again for the reply to the `Commit` of a reserved nonce, and creates none.
     Fetch(FetchRequest),
     /// A `Sign` for a replica that may not have issued the reserved nonce. If that finds no equal nonce, it answers with a state.
@@ -173,6 +175,7 @@ const LIST: u8 = 17;
 const SIGN_DELTA: u8 = 20;
 const STRIPE: u8 = 21;
 const FETCH_AND_SIGN: u8 = 22;
+const ASSESS: u8 = 23;
 
 const AWAITS_HOLDERS: u8 = 1;
 const ACCEPTS_CACHED: u8 = 2;
@@ -269,8 +272,9 @@ impl Record for ParentRecord {
                 request.encode_head(buffer);
                 buffer.put_slice(&request.context.nonce_path);
             }
-            Self::Query { request_id, timeout, nonce_id } => {
-                buffer.put_u8(QUERY);
+            Self::Query { request_id, timeout, nonce_id }
+            | Self::Assess { request_id, timeout, nonce_id } => {
+                buffer.put_u8(if let Self::Query { .. } = self { QUERY } else { ASSESS });
                 buffer.put_u64(*request_id);
                 timeout.encode(buffer);
                 buffer.put_slice(nonce_id);
@@ -362,6 +366,11 @@ impl Record for ParentRecord {
             })),
             SIGN_DELTA => Self::Sign(decode_sign_delta(reader)?),
             QUERY => Self::Query {
+                request_id: reader.read_u64()?,
+                timeout: Record::decode(reader)?,
+                nonce_id: reader.read_array()?,
+            },
+            ASSESS => Self::Assess {
                 request_id: reader.read_u64()?,
                 timeout: Record::decode(reader)?,
                 nonce_id: reader.read_array()?,

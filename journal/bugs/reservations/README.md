@@ -51,6 +51,7 @@ Reserved nonces, their quotas and their release.
 - [A paused coordinator blamed a healthy child](paused-coordinator-blames-healthy-child.md)
 - [A peer that lacked the holder's address confirmed a cancellation](peer-checkpoint-leaks-quota.md)
 - [A burst of queries destroyed other reservations](query-burst-consumes-other-reservations.md)
+- [A group that gets only queries never finds the loss of an untagged child](query-misses-loss-of-untagged-child.md)
 - [A query waits for a paused replica of a group](query-waits-for-paused-group.md)
 - [Reservations failed before the quota alert fired](quota-alert-misses-refusals.md)
 - [A new nonce with a released nonce's ID got that nonce's withheld signature](recurring-id-gets-withheld-signature.md)

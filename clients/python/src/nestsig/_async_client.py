@@ -3,7 +3,7 @@
 import warnings
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from functools import partial
-from typing import Self, TypeVar
+from typing import Literal, Self, TypeVar
 
 from . import _models as models
 from . import _native
@@ -194,6 +194,20 @@ class AsyncClient:
     ) -> dict[str, NonceStatus | NestsigError]:
         """Release many reservations, and return each one's result by its ID."""
         return await self._execute_status_batch("release_nonce", nonce_ids, timeout_ms)
+
+    async def list_nonces(
+        self,
+        tree: str,
+        *,
+        state: Literal["live", "at_risk", "unknown", "lost"] | None = None,
+        page_token: bytes | None = None,
+    ) -> models.NoncePage:
+        """Query a page of the reservations that `tree` holds, and return those with `state`.
+
+        A query records the loss that it finds, so no later listing has that reservation.
+        """
+        starter = partial(self._connection.start_listing, tree, state, page_token)
+        return models.parse_nonce_page(await self._runner.run_task(starter))
 
     async def get_nonce_epoch(
         self, tree: str, *, known_epoch: bytes | None = None, wait_ms: int = 30_000

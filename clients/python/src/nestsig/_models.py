@@ -1,6 +1,6 @@
 """The results of calls, and their conversion from the JSON form of the API."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Literal, TypeAlias
 
 Json: TypeAlias = Any
@@ -56,6 +56,16 @@ class NonceStatus(Reservation):
     session_id: str | None
     tree: str | None = field(default=None, compare=False)
     channel: int | None = field(default=None, compare=False)
+    at_risk: bool = field(default=False, compare=False)
+    """Whether the only holder of a part is silent or cordoned."""
+
+
+@dataclass(frozen=True, slots=True)
+class NoncePage:
+    """Reservations by their IDs. Any page may be empty, and the last has no `next_page_token`."""
+
+    nonces: dict[str, NonceStatus]
+    next_page_token: bytes | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -120,7 +130,13 @@ def parse_reservation(reservation: Json) -> Reservation:
 def parse_nonce_status(status: Json) -> NonceStatus:
     funding_key, public_nonce = parse_bytes(status, "funding_key", "public_nonce")
     optional_fields = map(status.get, ("session_id", "tree", "channel"))
-    return NonceStatus(funding_key, public_nonce, status["state"], *optional_fields)
+    parsed = NonceStatus(funding_key, public_nonce, status["state"], *optional_fields)
+    return replace(parsed, at_risk=True) if status.get("at_risk") else parsed
+
+
+def parse_nonce_page(page: Json) -> NoncePage:
+    nonces = {nonce_id: parse_nonce_status(status) for nonce_id, status in page["nonces"]}
+    return NoncePage(nonces, bytes(page["next_page_token"] or b"") or None)
 
 
 def parse_culprit(culprit: Json) -> Culprit:

@@ -52,5 +52,6 @@ class Client:
     reserve_nonces = wrap_method(AsyncClient.reserve_nonces)
     get_nonces = wrap_method(AsyncClient.get_nonces)
     release_nonces = wrap_method(AsyncClient.release_nonces)
+    list_nonces = wrap_method(AsyncClient.list_nonces)
     get_nonce_epoch = wrap_method(AsyncClient.get_nonce_epoch)
     get_status = wrap_method(AsyncClient.get_status)

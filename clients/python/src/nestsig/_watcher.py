@@ -32,6 +32,13 @@ class BaseWatcher:
         """
         return self._watcher.take_ended_ids()
 
+    def list_at_risk_ids(self) -> list[str]:
+        """Return the tracked reservations whose only holder is silent or cordoned.
+
+        They may still sign. Replace them before that holder restarts.
+        """
+        return self._watcher.list_at_risk_ids()
+
     async def _reserve_nonce(self, **fields: object) -> Reservation:
         starter = partial(self._watcher.start_reservation, {"tree": self._tree, **fields})
         return parse_reservation(await self._runner.run_task(starter))

@@ -338,7 +338,11 @@ async fn watcher_reports_a_loss_that_raced_with_the_reservation() {
                     Ok(Answer::ReservationState(
                         reservation,
                         states.next().unwrap(),
-                        (Some("main".into()), 7),
+                        nestsig_records::call::ReservationDetails {
+                            tree: Some("main".into()),
+                            channel: 7,
+                            is_at_risk: false,
+                        },
                     )),
                     &[],
                 ),

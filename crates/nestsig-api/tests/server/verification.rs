@@ -51,9 +51,15 @@ async fn coordinator_cannot_substitute_its_own_key() {
     server.answer_requests(move |call| match call {
         Call::Sign(_) | Call::LookUpRequest(_) => Answer::Session(forge_session(b"pay")),
         Call::ReserveNonce { .. } => Answer::Reservation(reservation),
-        Call::GetNonce { .. } => {
-            Answer::ReservationState(reservation, ReservationState::Live, (Some("main".into()), 7))
-        }
+        Call::GetNonce { .. } => Answer::ReservationState(
+            reservation,
+            ReservationState::Live,
+            nestsig_records::call::ReservationDetails {
+                tree: Some("main".into()),
+                channel: 7,
+                is_at_risk: false,
+            },
+        ),
         Call::GetStatus => {
             Answer::Status(vec![call::TreeStatus { name: "main".into(), key, children: vec![] }])
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use crate::dispatcher::TURN_LENGTH;
-use crate::{Error, ErrorCode, NonceState};
+use crate::{Error, ErrorCode, NonceState, NonceStatus};
 
 pub(super) struct Query {
     pub(super) nonce_id: String,
@@ -36,6 +36,8 @@ pub(super) struct NonceTable {
     /// Those of them whose polls have not started.
     new_trees: Vec<Arc<str>>,
     lost_ids: BTreeSet<String>,
+    /// The reservations whose latest status was at risk, and whether its state was unknown.
+    at_risk_ids: BTreeMap<String, bool>,
     /// The reservations that retention has deleted, so that nothing shows how they ended.
     ended_ids: BTreeSet<String>,
     /// The unreported rejection of each tracked ID's latest query.
@@ -82,6 +84,7 @@ impl NonceTable {
     pub(super) fn untrack_nonce(&mut self, nonce_id: &str) {
         self.entries.remove(nonce_id);
         self.lost_ids.remove(nonce_id);
+        self.at_risk_ids.remove(nonce_id);
         self.ended_ids.remove(nonce_id);
         self.rejections.remove(nonce_id);
     }
@@ -129,6 +132,41 @@ impl NonceTable {
             std::mem::take(&mut entry.is_queued).then_some(Query { nonce_id, turn: entry.turn })
         });
         queries.take(max_count).collect()
+    }
+
+    /// Like [`Self::record_query`]. The return of a silent holder changes the epoch, so its reservations wait for that,
+    /// or for [`Self::enqueue_silent`].
+    pub(super) fn record_status(
+        &mut self,
+        nonce_id: &str,
+        result: Result<NonceStatus, Error>,
+    ) -> bool {
+        match &result {
+            Ok(status) if status.at_risk() && self.entries.contains_key(nonce_id) => {
+                let is_silent = status.state() == NonceState::Unknown;
+                self.at_risk_ids.insert(nonce_id.into(), is_silent);
+                return self.record_query(nonce_id, Ok(NonceState::Live));
+            }
+            Ok(status) if status.state() != NonceState::Unknown => {
+                self.at_risk_ids.remove(nonce_id);
+            }
+            _ => {}
+        }
+        self.record_query(nonce_id, result.map(|status| status.state()))
+    }
+
+    /// Enqueues the reservations whose only holder was silent.
+    pub(super) fn enqueue_silent(&mut self) {
+        for (nonce_id, _) in self.at_risk_ids.iter().filter(|(_, is_silent)| **is_silent) {
+            if let Some(entry) = self.entries.get_mut(nonce_id).filter(|entry| !entry.is_queued) {
+                (entry.is_queued, entry.turn) = (true, entry.turn + 1);
+                self.queue.push_back(nonce_id.clone());
+            }
+        }
+    }
+
+    pub(super) fn list_at_risk_ids(&self) -> Vec<String> {
+        self.at_risk_ids.keys().cloned().collect()
     }
 
     /// Returns whether `result` is conclusive. Otherwise the query is enqueued again.
@@ -227,6 +265,29 @@ mod tests {
 
     fn take_ids(table: &mut NonceTable, max_count: usize) -> Vec<String> {
         table.take_queries(max_count).into_iter().map(|query| query.nonce_id).collect()
+    }
+
+    #[test]
+    fn reservation_is_at_risk_until_a_query_shows_another_state() {
+        let mut table = create_table(&["cordoned", "silent"]);
+        let create_status = |state: NonceState, at_risk| {
+            Ok(NonceStatus { state: state.into(), at_risk, ..NonceStatus::default() })
+        };
+        take_ids(&mut table, 2);
+        assert!(table.record_status("cordoned", create_status(NonceState::Live, Some(true))));
+        assert!(table.record_status("silent", create_status(NonceState::Unknown, Some(true))));
+        assert!(take_ids(&mut table, 2).is_empty());
+        table.enqueue_silent();
+        assert_eq!(take_ids(&mut table, 2), ["silent"]);
+        assert!(!table.record_status("silent", create_status(NonceState::Unknown, None)));
+        assert_eq!(table.list_at_risk_ids(), ["cordoned", "silent"]);
+
+        table.record_status("cordoned", create_status(NonceState::Live, None));
+        table.record_status("silent", create_status(NonceState::Lost, None));
+        assert_eq!(
+            (table.list_at_risk_ids(), table.take_lost_ids()),
+            (vec![], vec!["silent".into()])
+        );
     }
 
     #[test]

@@ -24,6 +24,7 @@ pub(crate) struct HolderFailure {
     pub(crate) inquiry: Inquiry,
     /// Whether it is a fetch's answer that a part is gone, or else the fault of an attempt or of a session's fetch.
     pub(crate) is_loss: bool,
+    pub(crate) is_fetch: bool,
 }
 
 /// Opens the report of each of `failures`. One that several losses share is opened once.

@@ -7,6 +7,8 @@ pub(crate) mod commitment;
 pub(crate) mod consumption;
 pub(crate) mod holder_failure;
 pub(crate) mod labels;
+pub(crate) mod listing;
+pub(crate) mod outages;
 pub(crate) mod queries;
 pub(crate) mod reconciliation;
 pub(crate) mod repeat;

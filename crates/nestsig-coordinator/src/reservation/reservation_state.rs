@@ -9,7 +9,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use nestsig_records::call::{Answer, CallError, ErrorCode, Origin, ReservationState};
+use nestsig_records::call::{
+    Answer, CallError, ErrorCode, Origin, ReservationDetails, ReservationState,
+};
 use nestsig_records::records::{
     Consumption, ConsumptionRecord, ReservationRecord, encode_key, encode_record,
 };
@@ -35,6 +37,8 @@ enum State {
     Reading(NonceState, ConsumptionAccess),
     /// The query has missed a part. A fetch finds it elsewhere, or names the node that has lost it.
     Fetching,
+    /// The fetch has found every part, and a second query shows whether one is at risk.
+    Assessing,
     /// It gives a peer coordinator time to record the signature that explains this loss.
     AwaitingPeer(Consumption),
     /// Records a release or a loss, unless the reservation has already ended.
@@ -68,21 +72,35 @@ impl Task for ReservationCall {
             }
             return Ok(None);
         };
-        let create_answer = |state| {
+        let create_assessment = |state, is_at_risk| {
             let reservation = match &tree {
                 Some(tree) => restore_reservation(Some(tree), &record)?,
                 None => record.reservation,
             };
-            let tree_name = tree.as_ref().map(|tree| tree.name.clone());
-            Ok(Some(Answer::ReservationState(reservation, state, (tree_name, record.channel))))
+            let (tree, channel) = (tree.as_ref().map(|tree| tree.name.clone()), record.channel);
+            let details = ReservationDetails { tree, channel, is_at_risk };
+            Ok(Some(Answer::ReservationState(reservation, state, details)))
         };
+        let create_answer = |state| create_assessment(state, false);
         let (state, resolution) = match (&mut self.state, event) {
             (State::Querying, Event::Queried(nonce_state)) => {
                 self.read_consumption(nonce_state, &record, commands);
                 return Ok(None);
             }
-            (State::Fetching, Event::Fetched(FetchResult::Found(_))) => {
-                return create_answer(ReservationState::Live);
+            (State::Fetching, Event::Fetched(FetchResult::Found(parts))) => {
+                let fetched = Arc::new(ReservationRecord { parts, ..(*record).clone() });
+                let deadline = now + (self.origin.round_deadline - now) / 2;
+                commands.extend(
+                    tree.clone().map(|tree| TreeCommand::Query(tree, fetched, deadline).into()),
+                );
+                self.state = State::Assessing;
+                return Ok(None);
+            }
+            (State::Assessing, Event::Queried(state)) => {
+                return create_assessment(ReservationState::Live, state == NonceState::AtRisk);
+            }
+            (State::Fetching, Event::Fetched(FetchResult::Silent)) => {
+                return create_assessment(ReservationState::Unknown, true);
             }
             (State::Fetching, Event::Fetched(FetchResult::Unknown)) => {
                 return create_answer(ReservationState::Unknown);
@@ -147,8 +165,8 @@ impl Task for ReservationCall {
             (Some(Resolution::Open), ..) if is_release => {
                 self.end_reservation(Consumption::Released, &record, commands)
             }
-            (Some(Resolution::Open), NonceState::Live, _) => {
-                return create_answer(ReservationState::Live);
+            (Some(Resolution::Open), NonceState::Live | NonceState::AtRisk, _) => {
+                return create_assessment(ReservationState::Live, state == NonceState::AtRisk);
             }
             (Some(Resolution::Open), _, Some(tree)) => {
                 let deadline = now + (self.origin.round_deadline - now) / 2;

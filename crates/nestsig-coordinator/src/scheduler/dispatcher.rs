@@ -31,6 +31,8 @@ use crate::config::CoordinatorConfig;
 use crate::reservation::commitment::{AttemptKey, restore_nonces};
 use crate::reservation::holder_failure::HolderFailure;
 use crate::reservation::labels::LabelKey;
+use crate::reservation::listing::PendingPages;
+use crate::reservation::outages::{Outages, SHORT_FETCH_TIMEOUT, is_lasting_outage};
 use crate::reservation::queries::{Query, QueryKind};
 use crate::session::attempt::SessionRequest;
 use crate::task::{Demand, Denial, Event, Need, TreeCommand};
@@ -68,6 +70,7 @@ pub(crate) struct Dispatcher {
     hedging: Hedging,
     diagnoses: Diagnoses,
     blockers: BlockerHistory,
+    outages: Outages,
     probes: Probes,
     pub(crate) stall_traces: StallTraces,
     /// With its expiry.
@@ -76,6 +79,7 @@ pub(crate) struct Dispatcher {
     attempt_key: AttemptKey,
     /// `None` until the store's settings are known.
     pub(crate) label_key: Option<LabelKey>,
+    pub(crate) pending_pages: PendingPages,
     rng: ChaCha20Rng,
 }
 
@@ -97,12 +101,14 @@ impl Dispatcher {
             hedging: Hedging::default(),
             diagnoses: Diagnoses::default(),
             blockers: BlockerHistory::default(),
+            outages: Outages::default(),
             probes: Probes::default(),
             stall_traces: StallTraces::default(),
             fetch_id: None,
             sweep_at: None,
             attempt_key: AttemptKey::new(audit_key),
             label_key: None,
+            pending_pages: PendingPages::default(),
             rng: ChaCha20Rng::from_seed(seed),
         }
     }
@@ -147,7 +153,12 @@ impl Dispatcher {
                 let purpose = Purpose::Attempt(attempt, (nonces, target));
                 self.rounds.submit_round(now, Round::new(id, purpose, tree, attempt_id, deadline));
             }
-            TreeCommand::Fetch { tree, nonce_id, record, deadline, is_for_session } => {
+            TreeCommand::Fetch { tree, nonce_id, record, mut deadline, is_for_session } => {
+                let outage_duration = self.outages.find_longest(now, tree.id);
+                if is_for_session && is_lasting_outage(outage_duration, deadline - now) {
+                    let latency = self.rounds.fanout.estimate_median_latency(&tree.child_ids);
+                    deadline = deadline.min(now + SHORT_FETCH_TIMEOUT + 4 * latency);
+                }
                 let target = FetchTarget {
                     reservation_id: record.attempt_id,
                     label: self.seal_label(&record.attempt_id, &nonce_id),
@@ -168,6 +179,13 @@ impl Dispatcher {
             TreeCommand::Query(tree, record, deadline) => {
                 let kind = QueryKind::State;
                 self.submit_query(now, Query { id, tree, record, queued_at: now, deadline, kind })
+            }
+            TreeCommand::List(first_id, deadline) => {
+                let fanout = &mut self.rounds.fanout;
+                let result = self.pending_pages.request_page(now, fanout, id, first_id, deadline);
+                self.rounds
+                    .events
+                    .extend(result.err().map(|error| (id, Event::Listed(Err(error)))));
             }
             TreeCommand::Cancel(tree, attempt_id) => {
                 let child_ids =
@@ -304,7 +322,16 @@ impl Dispatcher {
         {
             self.diagnoses.record_suspicion(late, false);
         }
-        let event = failure.create_event(now, suspicion, self.rounds.fanout.replicas());
+        let event = match failure.create_event(now, suspicion, self.rounds.fanout.replicas()) {
+            Event::Unsigned(Blame::Verdict(culprit))
+                if failure.is_fetch && culprit.reason == Reason::Timeout.into() =>
+            {
+                let Inquiry { tree, opened_at, .. } = &failure.inquiry;
+                let duration = self.outages.record_silence(tree.id, &culprit.path, *opened_at..now);
+                Event::HolderSilent(culprit, duration)
+            }
+            event => event,
+        };
         self.rounds.events.push_back((id, event));
     }
 
@@ -377,12 +404,13 @@ impl Dispatcher {
             replicas: (replicas.list_replicas(now, child_id))
                 .zip(replicas.list_cordons(child_id))
                 .zip(replicas.list_installation_ids(child_id))
-                .map(|(((health, latency), is_cordoned), installation_id)| {
+                .zip(replicas.list_replication_flags(child_id))
+                .map(|((((health, latency), is_cordoned), installation_id), is_replicated)| {
                     let state = match health.as_str() {
                         "healthy" if is_cordoned => "cordoned",
                         state => state,
                     };
-                    ReplicaStatus { state, latency, installation_id }
+                    ReplicaStatus { state, latency, installation_id, is_replicated }
                 })
                 .collect(),
         }

@@ -11,10 +11,10 @@ use nestsig_node::fanout::{
     ChildId, ChildNonce, Fanout, Fault, FetchTarget, KnownParts, Outcome, RoundHeader, Signed,
 };
 use nestsig_records::call::TaskId;
-use nestsig_wire::AttemptId;
 use nestsig_wire::listing::Label;
 use nestsig_wire::machine::PeerId;
 use nestsig_wire::report::is_blank_report;
+use nestsig_wire::{AttemptId, NonceState};
 use rustc_hash::FxHashSet;
 
 use super::slots::{RoundPermit, Slots};
@@ -225,6 +225,9 @@ impl Rounds {
                     let parts = create_parts(self.fanout.replicas(), &nonces);
                     self.events.push_back((id, Event::Fetched(FetchResult::Found(parts))))
                 }
+                (Outcome::Queried(NonceState::Silent), Purpose::Fetch) => {
+                    self.events.push_back((id, Event::Fetched(FetchResult::Silent)))
+                }
                 (Outcome::Queried(_), Purpose::Fetch) => {
                     self.events.push_back((id, Event::Fetched(FetchResult::Unknown)))
                 }
@@ -315,7 +318,7 @@ impl Rounds {
         }
         let (tree, opened_at) = (tree.clone(), origin.opened_at);
         let inquiry = Inquiry { tree, opened_at, evidence: Some(evidence), blocker: None };
-        self.holder_failures.push((id, HolderFailure { inquiry, is_loss: false }));
+        self.holder_failures.push((id, HolderFailure { inquiry, is_loss: false, is_fetch: false }));
     }
 
     fn fail_round(&mut self, now: Instant, round: Round, fault: Fault, is_loss: bool) {
@@ -338,7 +341,9 @@ impl Rounds {
                 if matches!(purpose, Purpose::Trace) {
                     return self.finished_traces.push((id, inquiry));
                 }
-                return self.holder_failures.push((id, HolderFailure { inquiry, is_loss }));
+                return self
+                    .holder_failures
+                    .push((id, HolderFailure { inquiry, is_loss, is_fetch: true }));
             }
             _ => {
                 self.fanout.cancel_reservation(now, &tree.child_ids, header.attempt_id);

@@ -25,6 +25,7 @@ use crate::blame::{Blame, Inquiry};
 use crate::durability::store_queue::StoreReply;
 use crate::reservation::consumption::{ConsumptionAccess, Resolution};
 use crate::reservation::holder_failure::Loss;
+use crate::reservation::outages::is_lasting_outage;
 use crate::reservation::reservation_state::finish_reservation;
 use crate::task::{
     Command, Commands, Counter, Demand, Denial, Event, FetchResult, Need, Step, TreeCommand,
@@ -143,13 +144,25 @@ impl ReservedAttempts {
                 let create_finding = if has_time { Finding::SuspectedLoss } else { Finding::Lost };
                 self.resolve_finding(create_finding(culprit), commands)
             }
-            (State::Fetching(retry_at), event @ (Event::Fetched(_) | Event::Unsigned(_))) => {
+            (State::Fetching(_), Event::HolderSilent(culprit, duration))
+                if is_lasting_outage(duration, self.request.origin.round_deadline - now) =>
+            {
+                let blame = self.refine_blame(Blame::Verdict(culprit));
+                self.resolve_finding(Finding::Unsigned(blame), commands)
+            }
+            (
+                State::Fetching(retry_at),
+                event @ (Event::Fetched(_) | Event::Unsigned(_) | Event::HolderSilent(..)),
+            ) => {
                 match event {
                     Event::Fetched(FetchResult::Found(parts)) => {
                         Arc::make_mut(&mut self.reservation).parts = parts;
                         self.fetch_blame = None;
                     }
                     Event::Unsigned(blame) => self.fetch_blame = Some(self.refine_blame(blame)),
+                    Event::HolderSilent(culprit, _) => {
+                        self.fetch_blame = Some(self.refine_blame(Blame::Verdict(culprit)))
+                    }
                     _ => {}
                 }
                 commands.push(Command::SetTimer(retry_at));

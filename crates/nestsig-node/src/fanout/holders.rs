@@ -44,6 +44,14 @@ pub(super) struct TagHistory {
     pub(super) removed_at: Option<Instant>,
     /// Whether any process has announced [`Capabilities::REPLICATED`].
     was_replicated: bool,
+    pub(super) risk: Option<Risk>,
+}
+
+/// Why the reservations that only one replica holds may soon be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Risk {
+    Cordon,
+    Silence,
 }
 
 impl TagHistory {
@@ -173,7 +181,7 @@ impl ReplicaSet {
         holders
     }
 
-    fn list_possible_issuers(&self, nonce: &ChildNonce) -> Holders {
+    pub(super) fn list_possible_issuers(&self, nonce: &ChildNonce) -> Holders {
         let (likely_peer, child_id) = (self.find_holder(nonce), self[nonce.peer].child);
         let mut peers = vec![likely_peer];
         if self.assess_candidate(likely_peer, nonce) > Candidacy::Unidentified {
@@ -188,10 +196,31 @@ impl ReplicaSet {
         }
     }
 
-    /// Returns whether the answer of `peer` alone decides that it has lost the reserved `nonce`.
-    pub(super) fn is_only_holder(&self, peer: PeerId, nonce: &ChildNonce) -> bool {
-        let Holders { peers, is_exhaustive } = self.list_holders(nonce);
-        is_exhaustive && peers == [peer]
+    /// Updates the [`Risk`] of each replica, and returns whether any has changed. The first silence in a replicated
+    /// child endangers nothing, and a scan of all reservations would compete with the failover.
+    pub(super) fn update_risks(&mut self) -> bool {
+        let mut has_changed = false;
+        for peer in self.list_peers() {
+            let replica = &self[peer];
+            let is_silent = replica.liveness.is_silent(replica.tick_limit, false)
+                && replica.epoch.is_some()
+                && !self.is_child_replicated(replica.child);
+            let risk = (is_silent.then_some(Risk::Silence))
+                .or(replica.supports(Capabilities::CORDONED).then_some(Risk::Cordon));
+            has_changed |= std::mem::replace(&mut self[peer].tags.risk, risk) != risk;
+        }
+        has_changed
+    }
+
+    /// Returns whether every connected replica of `child_id` answers fetches.
+    pub(crate) fn accepts_fetches(&self, child_id: ChildId) -> bool {
+        let mut replicas = self.get_peers(child_id).iter().map(|peer| &self[*peer]);
+        replicas.all(|replica| !replica.is_connected() || replica.supports(Capabilities::FETCH))
+    }
+
+    /// Returns whether each replica of `child_id` announces [`Capabilities::REPLICATED`].
+    pub fn list_replication_flags(&self, child_id: ChildId) -> impl Iterator<Item = bool> {
+        self.get_peers(child_id).iter().map(|peer| self[*peer].supports(Capabilities::REPLICATED))
     }
 
     /// Fails unless the replica of the reserved `nonce` may know its ID, and can be asked to sign. A silence is a

@@ -20,6 +20,7 @@ const MAX_RESULT_COUNT: usize = 16_384;
 pub(super) enum FetchFailure {
     Lost(Fault),
     Failed(Fault),
+    Silent,
     Unknown,
 }
 

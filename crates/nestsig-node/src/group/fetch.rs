@@ -41,6 +41,9 @@ impl Group {
                 let Fault { finding, report, is_retryable } = fault;
                 self.parents.fail_query(now, fetch.query, is_loss, is_retryable, finding, report)
             }
+            FetchFailure::Silent => {
+                self.parents.send_nonce_state(now, fetch.query, NonceState::Silent)
+            }
             FetchFailure::Unknown => {
                 self.parents.send_nonce_state(now, fetch.query, NonceState::Unknown)
             }

@@ -148,7 +148,11 @@ impl<T> Parents<T> {
         let Query { header, link, deadline, .. } = query;
         let has_report = query.signing.is_none() && (is_loss || query.accepts_failure);
         let Some(header) = header.filter(|_| has_report) else {
-            let state = if is_loss { NonceState::Lost } else { NonceState::Unknown };
+            let state = match finding.reason {
+                _ if is_loss => NonceState::Lost,
+                Some(Reason::Unavailable) => NonceState::Silent,
+                _ => NonceState::Unknown,
+            };
             return self.send_nonce_state(now, query, state);
         };
         let enrollment = self.enrollments.get(&header.tree_key).cloned();

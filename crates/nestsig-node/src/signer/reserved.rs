@@ -87,6 +87,7 @@ impl Signer {
             {
                 NonceState::Unknown
             }
+            _ if self.parents.is_cordoned() => NonceState::AtRisk,
             _ => NonceState::Live,
         };
         self.parents.send_nonce_state(now, query, state);

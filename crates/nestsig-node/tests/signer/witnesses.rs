@@ -150,6 +150,15 @@ fn long_pause_of_the_only_witness_drops_requests_and_keeps_reserved_nonces() {
         network.get_reply(header.request_id),
         Some(Reply::Failed(Some(Reason::Unavailable)))
     );
+    let header = network.create_header();
+    network.send_records(&[ParentRecord::Fetch(nestsig_wire::FetchRequest {
+        header,
+        reservation_id,
+        awaits_holders: false,
+        accepts_cached: false,
+        label: None,
+    })]);
+    assert_eq!(network.get_reply(header.request_id), Some(Reply::State(NonceState::Silent)));
     network.witnesses[0].is_paused = false;
     assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), Reply::Signed);
     assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);

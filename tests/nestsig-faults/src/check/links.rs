@@ -153,7 +153,7 @@ impl NodeState {
                     }
                     0
                 }
-                5 => 28,
+                5 | 23 => 28,
                 6 => {
                     let nonce_id = frame.try_get_u128()?;
                     process.unused_nonce_ids.remove(&nonce_id);

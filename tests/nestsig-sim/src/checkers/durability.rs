@@ -175,7 +175,11 @@ impl Simulation {
                 read_reservation(self.now) == Some(*reservation)
                     && !matches!(read_consumer(submitted_at), Some(Consumption::Lost(_)))
             }
-            Ok(Answer::ReservationState(reservation, state, (tree, _))) => {
+            Ok(Answer::ReservationState(
+                reservation,
+                state,
+                nestsig_records::call::ReservationDetails { tree, .. },
+            )) => {
                 let is_state_durable = match state {
                     ReservationState::Consumed(id) => {
                         // A claim that was pending during the call may be void by now.

@@ -98,7 +98,8 @@ impl ParentViews {
                     (fetching.request.header.request_id, "fetch and sign")
                 }
                 ParentRecord::Trace { header } => (header.request_id, "trace"),
-                ParentRecord::Query { request_id, .. } => (request_id, "query"),
+                ParentRecord::Query { request_id, .. }
+                | ParentRecord::Assess { request_id, .. } => (request_id, "query"),
                 _ => continue,
             };
             self.request_types.insert((*link, request_id), request_type);
@@ -133,7 +134,9 @@ impl Simulation {
                     Some(request_id),
                     match state {
                         NonceState::Live => "live",
+                        NonceState::AtRisk => "at risk",
                         NonceState::Unknown => "unknown",
+                        NonceState::Silent => "silent",
                         NonceState::Lost => "lost",
                     },
                 ),

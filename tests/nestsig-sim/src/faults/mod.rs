@@ -245,6 +245,13 @@ impl Simulation {
         self.inject_frame(id, socket, encode_frame(records));
     }
 
+    /// Stops or resumes the reservations of one replica of the signer or group `name`.
+    pub fn set_cordoned(&mut self, name: &str, replica: usize, is_cordoned: bool) {
+        for id in self.find_processes(&format_address(name, replica)) {
+            self.deliver_input(id, Input::SetCordoned(is_cordoned));
+        }
+    }
+
     /// Tells the coordinator `replica` whether its store is ready.
     pub fn set_store_ready(&mut self, replica: usize, is_ready: bool) {
         for id in self.find_processes(&format_address(crate::COORDINATOR, replica)) {

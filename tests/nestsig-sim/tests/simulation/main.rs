@@ -24,6 +24,7 @@ mod repeats;
 mod replicas;
 mod reservations;
 mod reserved_attempts;
+mod risks;
 mod seeds;
 mod shares;
 mod silence;

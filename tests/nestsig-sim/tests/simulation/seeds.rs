@@ -4,7 +4,11 @@ use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
 
 /// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
 /// `signer_can_fail_commits_in_every_way_that_a_group_does`.
-const RARE_SIGNER_SHAPES: [RecordShape; 18] = [
+const RARE_SIGNER_SHAPES: [RecordShape; 20] = [
+    // `reservation_is_at_risk_while_its_only_holder_is_cordoned`
+    ("query", "at risk"),
+    // `long_pause_of_the_only_witness_drops_requests_and_keeps_reserved_nonces`
+    ("fetch", "silent"),
     // `fetch_and_sign_is_answered_in_every_way_that_a_group_does`
     ("fetch and sign", "final failure"),
     ("fetch and sign", "retryable failure"),
@@ -82,4 +86,9 @@ fn group_with_one_core_rejects_no_call_below_its_capacity() {
 #[test]
 fn ended_fault_of_a_holder_spends_no_reservation() {
     assert_eq!(run_seeds(2495..2496, 1, Options::default()).1, Vec::<String>::new());
+}
+
+#[test]
+fn group_that_gets_only_queries_finds_the_loss_of_an_untagged_child() {
+    assert_eq!(run_seeds(186..187, 1, Options::default()).1, Vec::<String>::new());
 }

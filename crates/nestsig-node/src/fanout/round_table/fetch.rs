@@ -70,6 +70,8 @@ struct Search {
     fault: Option<Fault>,
     /// Whether a replica has answered without a result, and so may still be a substitute.
     has_unknown_answer: bool,
+    /// Whether a replica has answered that the only holder at or below it is silent.
+    has_silent_answer: bool,
 }
 
 /// A replica's answer to a fetch, or to the query that replaces it.
@@ -77,6 +79,7 @@ pub(super) enum Answer {
     Found(Box<ChildNonce>),
     Lost(Option<Report>),
     Failed(Fault),
+    Silent,
     Unknown,
 }
 
@@ -110,6 +113,7 @@ impl Search {
             report: None,
             fault: None,
             has_unknown_answer: false,
+            has_silent_answer: false,
         }
     }
 
@@ -197,6 +201,10 @@ impl<T> RoundTable<T> {
             Answer::Lost(report) => report,
             Answer::Failed(fault) => {
                 search.fault.get_or_insert(fault);
+                return self.ask_next_replica(now, children, round_id, index);
+            }
+            Answer::Silent => {
+                search.has_silent_answer = true;
                 return self.ask_next_replica(now, children, round_id, index);
             }
             Answer::Unknown => {
@@ -366,6 +374,7 @@ impl Fetch {
                 Answer::Found(Box::new(ChildNonce { peer, ..known.copy_reserved() }))
             }
             (NonceState::Lost, _) => Answer::Lost(None),
+            (NonceState::Silent, _) if !self.target.awaits_holders => Answer::Silent,
             _ => Answer::Unknown,
         }
     }
@@ -381,6 +390,7 @@ impl Fetch {
             replies.iter().any(|(_, reply)| matches!(reply, Reply::State(NonceState::Lost)));
         let mut nonces = Vec::new();
         let (mut reported_fault, mut silent_holder) = (None, None);
+        let mut state = NonceState::Unknown;
         for (search, (peer, reply)) in zip(self.searches, replies) {
             if let Reply::Nonce(nonce) = reply {
                 nonces.push(Some(*nonce));
@@ -390,6 +400,13 @@ impl Fetch {
             reported_fault = reported_fault.or(search.fault);
             let is_silent = !search.has_unknown_answer
                 && search.holders.peers.iter().all(|holder| replicas.is_silent(*holder));
+            // A replica that has yet to answer may be a substitute.
+            if !reply.is_missing()
+                && (is_silent && !search.holders.peers.is_empty()
+                    || search.has_silent_answer && !search.has_unknown_answer)
+            {
+                state = NonceState::Silent;
+            }
             silent_holder = silent_holder
                 .or((is_silent && search.holders.peers.contains(&peer)).then_some(peer));
         }
@@ -400,7 +417,7 @@ impl Fetch {
                 .or_else(|| Some(blame_silent_holder(replicas, silent_holder?)))
                 .or(fault)
                 .filter(|_| self.target.awaits_holders)
-                .map_or(Outcome::Queried(NonceState::Unknown), Outcome::Failed),
+                .map_or(Outcome::Queried(state), Outcome::Failed),
         }
     }
 }

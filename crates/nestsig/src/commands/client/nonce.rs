@@ -1,11 +1,15 @@
 //! `nestsig nonce`.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
 use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use nestsig_client::{Client, ClientOptions, FinalScan, NonceState, NonceStatus, NonceWatcher};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use nestsig_client::{
+    Client, ClientOptions, FinalScan, NonceFilter, NonceState, NonceStatus, NonceWatcher,
+};
 use serde_json::json;
 
 use super::{CommonArguments, print_warning, warn_unless_pinned};
@@ -33,6 +37,8 @@ pub(crate) enum Command {
     },
     /// Print the state of reservations.
     Get(Arguments),
+    /// Print the reservations that a tree holds, and their states.
+    List(ListArguments),
     /// Discard reserved nonces.
     Release(Arguments),
     /// Wait until one of the reservations is lost, and print the lost ones. Fails once all are consumed or released.
@@ -54,6 +60,37 @@ pub(crate) struct Arguments {
     nonce_ids: Vec<String>,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct ListArguments {
+    #[command(flatten)]
+    common: CommonArguments,
+    /// The tree's name.
+    #[arg(long, value_name = "NAME")]
+    tree: String,
+    /// Print only these. `at_risk` ones have a silent or cordoned node as their only holder.
+    #[arg(long, value_parser = PossibleValuesParser::new(NonceFilter::NAMES).try_map(|name| name.parse::<NonceFilter>()))]
+    state: Option<NonceFilter>,
+}
+
+fn list_nonces(ListArguments { common, tree, state }: &ListArguments) -> Result<()> {
+    common.run_with_client(async |client| {
+        warn_unless_pinned(&client, tree);
+        let mut page_token = None;
+        loop {
+            let page = client.list_nonces(tree, *state, page_token).await?;
+            for (nonce_id, status) in page.nonces {
+                let mut fields = json!(status);
+                fields["nonce_id"] = json!(nonce_id);
+                common.print_fields(fields)?;
+            }
+            page_token = page.next_page_token;
+            if page_token.is_none() {
+                return Ok(());
+            }
+        }
+    })
+}
+
 pub(super) fn run(mut command: Command) -> Result<()> {
     if let Command::Reserve { arguments, .. } = &mut command
         && arguments.nonce_ids.is_empty()
@@ -63,10 +100,13 @@ pub(super) fn run(mut command: Command) -> Result<()> {
         let _ = writeln!(std::io::stderr(), "reserving nonce {nonce_id}");
         arguments.nonce_ids.push(nonce_id);
     }
-    let (Command::Reserve { arguments, .. }
-    | Command::Get(arguments)
-    | Command::Release(arguments)
-    | Command::Watch { arguments, .. }) = &command;
+    let arguments = match &command {
+        Command::List(arguments) => return list_nonces(arguments),
+        Command::Reserve { arguments, .. }
+        | Command::Get(arguments)
+        | Command::Release(arguments)
+        | Command::Watch { arguments, .. } => arguments,
+    };
     let nonce_ids = arguments.nonce_ids.clone();
     // A watch has no timeout that would report a connection error.
     let waits_for_connection = matches!(command, Command::Watch { .. });
@@ -77,6 +117,7 @@ pub(super) fn run(mut command: Command) -> Result<()> {
             arguments.print_results(client.reserve_nonces(tree, reservations.collect()).await)
         }
         Command::Get(_) => arguments.print_statuses(&client, client.get_nonces(nonce_ids).await),
+        Command::List(_) => unreachable!("it has no nonce IDs, and is handled above"),
         Command::Release(_) => {
             arguments.print_statuses(&client, client.release_nonces(nonce_ids).await)
         }
@@ -85,6 +126,7 @@ pub(super) fn run(mut command: Command) -> Result<()> {
             nonce_ids.iter().for_each(|nonce_id| watcher.track_nonce(nonce_id));
             tokio::select! {
                 lost_ids = watcher.wait_for_losses() => arguments.print_losses(lost_ids?)?,
+                never = warn_about_risks(&watcher) => match never {},
                 () = wait_until_ended(&client, &watcher, nonce_ids.into()) => {
                     bail!("every reservation was consumed or released, so none can be lost")
                 }
@@ -102,6 +144,21 @@ pub(super) fn run(mut command: Command) -> Result<()> {
 
 fn warn_about_ending(nonce_id: &str) {
     print_warning(format!("reservation {nonce_id:?} has ended, and retention has deleted it"));
+}
+
+/// Warns whenever a reservation comes to be at risk.
+async fn warn_about_risks(watcher: &NonceWatcher) -> Infallible {
+    let mut reported_ids = BTreeSet::new();
+    loop {
+        let at_risk_ids = BTreeSet::from_iter(watcher.list_at_risk_ids());
+        for nonce_id in at_risk_ids.difference(&reported_ids) {
+            print_warning(format!(
+                "reservation {nonce_id:?} is at_risk: its only holder is silent or cordoned"
+            ));
+        }
+        reported_ids = at_risk_ids;
+        tokio::time::sleep(END_CHECK_INTERVAL).await;
+    }
 }
 
 /// Waits until every reservation is consumed, released or deleted, which changes no nonce epoch.

@@ -49,6 +49,8 @@ struct Tree {
 struct Node {
     #[serde(flatten)]
     status: ChildStatus,
+    /// See [`summarize_replicas`].
+    state: &'static str,
     children: Vec<Node>,
 }
 
@@ -162,6 +164,7 @@ fn merge_replicas(replicas: &mut Vec<ReplicaStatus>, mut others: Vec<ReplicaStat
             if get_rank(&other) > get_rank(replica) {
                 replica.state = other.state;
             }
+            replica.replicated = replica.replicated.and(other.replicated);
             replica.installation_id = replica.installation_id.take().or(other.installation_id);
             false
         });
@@ -169,12 +172,31 @@ fn merge_replicas(replicas: &mut Vec<ReplicaStatus>, mut others: Vec<ReplicaStat
     replicas.extend(others);
 }
 
+/// Returns `degraded` for a node that lacks a replica, or of which only some replicas share their reservations.
+fn summarize_replicas(replicas: &[ReplicaStatus]) -> &'static str {
+    let is_replicated = replicas.iter().any(ReplicaStatus::replicated);
+    let is_complete = |replica: &ReplicaStatus| {
+        matches!(&*replica.state, "healthy" | "cordoned") && replica.replicated() == is_replicated
+    };
+    if replicas.iter().all(|replica| replica.state == "disconnected") {
+        "down"
+    } else if replicas.iter().all(is_complete) {
+        "ok"
+    } else {
+        "degraded"
+    }
+}
+
 fn build_nodes(children: &[ChildStatus], groups: &Groups, depth: usize) -> Vec<Node> {
     let nodes = children.iter().map(|status| {
         // Different owners may use one name at different levels, which would look like a cycle.
         let children = groups.get(&status.name).filter(|_| depth < MAX_DEPTH);
         let children = children.map(|children| build_nodes(children, groups, depth + 1));
-        Node { status: status.clone(), children: children.unwrap_or_default() }
+        Node {
+            status: status.clone(),
+            state: summarize_replicas(&status.replicas),
+            children: children.unwrap_or_default(),
+        }
     });
     let mut nodes: Vec<_> = nodes.collect();
     nodes.sort_by(|a, b| a.status.name.cmp(&b.status.name));
@@ -209,6 +231,7 @@ fn parse_groups(text: &str) -> Groups {
             state: state.into(),
             latency_ms: get_value("nestsig_child_latency_seconds")? * 1e3,
             installation_id: installation_ids.get(&(edge, Some(index))).cloned(),
+            replicated: (get_value("nestsig_child_replicated") > Some(0.0)).then_some(true),
         })
     };
     let mut groups = Groups::new();
@@ -238,7 +261,7 @@ fn format_trees(trees: &[Tree]) -> String {
 }
 
 fn append_rows(nodes: &[Node], indent: &str, rows: &mut Vec<(String, String)>) {
-    for (index, Node { status, children }) in nodes.iter().enumerate() {
+    for (index, Node { status, state, children }) in nodes.iter().enumerate() {
         let (branch, continuation) =
             if index + 1 == nodes.len() { ("└─ ", "   ") } else { ("├─ ", "│  ") };
         let replicas = status
@@ -246,8 +269,9 @@ fn append_rows(nodes: &[Node], indent: &str, rows: &mut Vec<(String, String)>) {
             .iter()
             .map(|replica| format!("{:12} {:6.2} ms  ", replica.state, replica.latency_ms));
         let fault = status.fault.as_ref().map(|fault| format!("  [{fault}]")).unwrap_or_default();
+        let state = if *state == "ok" { String::new() } else { format!("  {state}") };
         let details = format!(
-            "{}{:5} nonces{fault}",
+            "{}{:5} nonces{state}{fault}",
             replicas.collect::<String>(),
             status.pooled_nonce_count
         );
@@ -267,10 +291,30 @@ mod tests {
                 state: state.into(),
                 latency_ms: 0.0,
                 installation_id: (id > 0).then(|| vec![id; 8].into()),
+                replicated: None,
             }))
         });
         merge_replicas(&mut replicas, others);
         replicas.into_iter().map(|replica| replica.state).collect()
+    }
+
+    #[test]
+    fn node_that_lacks_a_replica_is_degraded() {
+        for (replicas, expected) in [
+            (&[("healthy", false), ("cordoned", false)][..], "ok"),
+            (&[("healthy", true); 3], "ok"),
+            (&[("healthy", false), ("disconnected", false)], "degraded"),
+            (&[("healthy", true), ("slow", true)], "degraded"),
+            (&[("healthy", true), ("healthy", true), ("healthy", false)], "degraded"),
+            (&[("disconnected", false); 2], "down"),
+        ] {
+            let statuses = replicas.iter().map(|&(state, is_replicated)| ReplicaStatus {
+                state: state.into(),
+                replicated: is_replicated.then_some(true),
+                ..ReplicaStatus::default()
+            });
+            assert_eq!(summarize_replicas(&Vec::from_iter(statuses)), expected, "{replicas:?}");
+        }
     }
 
     #[test]
