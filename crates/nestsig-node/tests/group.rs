@@ -623,3 +623,24 @@ fn group_announces_replication_while_each_child_does() {
     fixture.deliver_event(Event::OutboundClosed { peer: PEERS[0] });
     assert_eq!(list_announcements(&fixture), [false, true, false]);
 }
+
+#[test]
+fn reservation_that_is_cancelled_during_a_fetch_is_not_rebuilt() {
+    let mut fixture = Fixture::start_at_depth(1, [Capabilities::SUPPORTED; 2]);
+    let (timeout, tree_key) = (Duration::from_secs(5), fixture.tree.tree_key());
+    let header = RequestHeader { request_id: 1, timeout, attempt_id: [9; 16], tree_key };
+    let (reservation_id, label) = ([1; 16], None);
+    let fetch =
+        FetchRequest { header, reservation_id, awaits_holders: false, accepts_cached: true, label };
+    fixture.send_parent_records(vec![ParentRecord::Fetch(fetch)]);
+    let Some(ParentRecord::Fetch(forwarded)) = fixture.sent_to_first_child.pop() else {
+        panic!("expected a fetch")
+    };
+    fixture.send_parent_records(vec![ParentRecord::Cancel { attempt_id: reservation_id }]);
+    // The group then forgets which cancellations it has forwarded.
+    fixture.send_child_record(PEERS[0], ChildRecord::Relist);
+    fixture.send_parent_records(vec![ParentRecord::Cancel { attempt_id: [2; 16] }]);
+    fixture.finish_reservation(forwarded.header);
+    let expected = ChildRecord::NonceState { request_id: 1, state: NonceState::Unknown };
+    assert_eq!(fixture.sent_to_parent.last(), Some(&expected));
+}

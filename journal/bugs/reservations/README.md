@@ -15,6 +15,7 @@ Reserved nonces, their quotas and their release.
 - [A replica that was added behind a partition lost its reservations](added-replica-behind-partition-loses-reservations.md)
 - [Adding a replica lost its reservations](added-replica-loses-reservations.md)
 - [Losses that a batch query finds name only an ancestor](batch-query-of-losses-names-only-ancestor.md)
+- [A group rebuilds a reservation that was cancelled during its fetch](cancelled-reservation-is-rebuilt.md)
 - [Changing an address after an exchange lost reservations](changed-address-after-swap-loses-reservations.md)
 - [A changed address dropped cancellations](changed-address-leaks-quota.md)
 - [A changed address lost the attempts that were sent to the old one](changed-address-loses-sent-attempts.md)

@@ -196,7 +196,7 @@ impl ReplicaSet {
         }
     }
 
-    /// Updates the [`Risk`] of each replica, and returns whether any has changed. The first silence in a replicated
+    /// Updates the [`Risk`] of each replica, and returns whether any has changed. A cordon or first silence in a replicated
     /// child endangers nothing, and a scan of all reservations would compete with the failover.
     pub(super) fn update_risks(&mut self) -> bool {
         let mut has_changed = false;
@@ -205,8 +205,9 @@ impl ReplicaSet {
             let is_silent = replica.liveness.is_silent(replica.tick_limit, false)
                 && replica.epoch.is_some()
                 && !self.is_child_replicated(replica.child);
-            let risk = (is_silent.then_some(Risk::Silence))
-                .or(replica.supports(Capabilities::CORDONED).then_some(Risk::Cordon));
+            let is_cordoned = replica.supports(Capabilities::CORDONED)
+                && !replica.supports(Capabilities::REPLICATED);
+            let risk = is_silent.then_some(Risk::Silence).or(is_cordoned.then_some(Risk::Cordon));
             has_changed |= std::mem::replace(&mut self[peer].tags.risk, risk) != risk;
         }
         has_changed

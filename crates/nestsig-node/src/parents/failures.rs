@@ -145,6 +145,7 @@ impl<T> Parents<T> {
         finding: Finding,
         inner: Option<Report>,
     ) {
+        self.end_fetch(&query);
         let Query { header, link, deadline, .. } = query;
         let has_report = query.signing.is_none() && (is_loss || query.accepts_failure);
         let Some(header) = header.filter(|_| has_report) else {

@@ -55,8 +55,6 @@ impl<T> Parents<T> {
         is_overloaded: bool,
     ) {
         let SignRequest { header, nonce_id: reservation_id, .. } = signing.request;
-        let key = RequestKey { link, request_id: header.request_id };
-        self.fetching_signings.insert((get_attempt_family(&reservation_id), key));
         let label = signing.label.take();
         let request = FetchRequest {
             header,
@@ -84,9 +82,13 @@ impl<T> Parents<T> {
         // Without an entry, the ID only selects the variant of a loss's report.
         let nonce_id = self.find_reserved_id(account, &reservation_id);
         let key = (account.parent_index, nonce_id.unwrap_or(reservation_id));
+        let family = get_attempt_family(&reservation_id);
+        self.pending_fetches
+            .insert((family, RequestKey { link: link_id, request_id: header.request_id }));
         let query = Query {
             accepts_failure: awaits_holders,
             signing,
+            fetched_family: Some(family),
             ..Query::from_header(now, link_id, header, key)
         };
         if is_overloaded {
@@ -140,7 +142,9 @@ impl<T> Parents<T> {
         value: T,
     ) {
         let Fetch { mut query, reservation_id, label, account, .. } = fetch;
-        if self.is_draining
+        let is_cancelled = !self.end_fetch(&query);
+        if is_cancelled
+            || self.is_draining
             || self.quotas.get_available(account) == 0
             || self.is_foreign_attempt(account, &reservation_id)
         {
@@ -148,7 +152,7 @@ impl<T> Parents<T> {
         }
         self.quotas.acquire(account);
         // Only the sender of a FetchAndSign is sure to have an entry of its own, and so to forward a cancellation.
-        let link = self.end_fetch(&query).then_some(query.link);
+        let link = query.signing.is_some().then_some(query.link);
         let label = label.map(|label| LabelEntry { label, link });
         query.key.1 = self.insert_reserved_nonce(account, reservation_id, label, value);
         if link.is_none_or(|link| !self.links.contains_key(&link)) {
@@ -183,19 +187,17 @@ impl<T> Parents<T> {
         self.send_reply(now, query.link, query.deadline, &reply);
     }
 
-    /// Returns whether `query` is that of a FetchAndSign whose reservation was not cancelled since its arrival.
+    /// Returns whether `query` is that of a fetch whose reservation was not cancelled since its arrival.
     pub(super) fn end_fetch(&mut self, query: &Query) -> bool {
-        query.signing.as_ref().is_some_and(|signing| {
-            let key = RequestKey { link: query.link, request_id: query.request_id };
-            self.fetching_signings.remove(&(get_attempt_family(&signing.request.nonce_id), key))
-        })
+        let key = RequestKey { link: query.link, request_id: query.request_id };
+        query.fetched_family.is_some_and(|family| self.pending_fetches.remove(&(family, key)))
     }
 
-    pub(super) fn cancel_fetching_signings(&mut self, attempt_id: &AttemptId) {
+    pub(super) fn cancel_fetches(&mut self, attempt_id: &AttemptId) {
         let [first, last] = [0, u64::MAX].map(|id| {
             (get_attempt_family(attempt_id), RequestKey { link: LinkId(id), request_id: id })
         });
-        self.fetching_signings.extract_if(first..=last, |_| true).for_each(drop);
+        self.pending_fetches.extract_if(first..=last, |_| true).for_each(drop);
     }
 
     /// Returns whether a fetch has become a signing request since the node took its items.
