@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nestsig_config::{FormatVersion, HexBytes, Name, files};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::manifest::Deployment;
+use super::manifest::{Deployment, Instance};
 use crate::CertificateAuthority;
 
 pub(super) const BUNDLE_FILE: &str = "ceremony.bundle";
@@ -74,16 +74,12 @@ pub(super) fn issue_bundle(
     for owner in deployment.list_owners() {
         let file_name = Request::get_file_name(owner);
         let request: Request = read_json(&directory.join(&file_name))?.unwrap_or_default();
-        for instance in &deployment.instances {
-            let (path, requested) = (&instance.path, request.keys.get(&instance.path));
-            if instance.owner != *owner {
-                ensure!(
-                    requested.is_none(),
-                    "{file_name}: the manifest gives {path} to `{}`",
-                    instance.owner
-                );
-            } else if let Some(entry) =
-                requested.or(previous.and_then(|bundle| bundle.keys.get(path)))
+        // Its other entries are ignored. They are instances that the manifest has dropped or given to another owner.
+        for Instance { path, .. } in
+            deployment.instances.iter().filter(|instance| instance.owner == *owner)
+        {
+            if let Some(entry) =
+                request.keys.get(path).or(previous.and_then(|bundle| bundle.keys.get(path)))
             {
                 keys.insert(path.clone(), entry.clone());
             } else if !missing_files.contains(&file_name) {

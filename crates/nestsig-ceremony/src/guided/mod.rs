@@ -251,10 +251,12 @@ impl GuidedCeremony {
                 .with_context(|| path.clone())?;
             match (instance.is_node(), is_new) {
                 (true, true) => {
-                    let report = check_file(&directory.join(CONFIG))?;
-                    warnings.extend(
-                        report.warnings.iter().map(|warning| format!("{role} {name}: {warning}")),
-                    );
+                    // `settings` may name a file that exists only on the host.
+                    let report = check_file(&directory.join(CONFIG));
+                    let findings = report
+                        .map_or_else(|error| vec![format!("{error:#}")], |report| report.warnings);
+                    warnings
+                        .extend(findings.iter().map(|warning| format!("{role} {name}: {warning}")));
                     lines.push(format!(
                         "Start on its host: nestsig {role} --config {path}/{CONFIG}"
                     ));

@@ -285,13 +285,32 @@ fn altered_files_install_nothing() {
     ceremony.run_script("bob", get_block("sh", 3));
 
     let mut request = read_json("operator/carol.request");
-    request["keys"][&bob] = bundle["keys"][&bob].clone();
+    request["keys"][&bob] = bundle["keys"][&alice].clone();
     fs::write(workspace.join("operator/carol.request"), request.to_string()).unwrap();
-    ceremony.assert_refused(
-        "operator",
-        "",
-        &format!("carol.request: the manifest gives {bob} to `bob`"),
+    ceremony.run_script("operator", "nestsig ceremony next --owner operator");
+    assert_eq!(read_json("operator/ceremony.bundle"), bundle);
+}
+
+#[test]
+fn directory_moves_to_another_owner_and_behind_a_link() {
+    let mut ceremony = Ceremony::new(get_block("toml", 0));
+    let credential = "settings.key.protection.identity_file = \"/nonexistent/key-secret\"";
+    ceremony.edit_manifest("allow_counterparty = true", credential);
+    ceremony.run_steps(0..4);
+    let signer = ceremony.get_directory("bob", "signer.bob");
+    ceremony.run_script(
+        "alice",
+        &format!("mv ../bob/{signer} unit; mkdir -p $(dirname {signer}); ln -s $PWD/unit {signer}"),
     );
+    ceremony.edit_manifest(
+        "owner = \"bob\"\npolicy = { kind = \"allow-all\" }",
+        "owner = \"alice\"\npolicy = { kind = \"rules\", trees = [\"custody\"] }",
+    );
+    let invitation = ceremony.workspace.read_file("alice/custody.invitation");
+    ceremony.run_steps(0..4);
+    let config = SignerConfig::load(&ceremony.workspace.join("alice/unit/config.toml")).unwrap();
+    assert_eq!(config.policy.trees.unwrap().len(), 1);
+    assert_eq!(ceremony.workspace.read_file("alice/custody.invitation"), invitation);
 }
 
 #[test]
