@@ -38,7 +38,8 @@ type LabelKey = (u32, AttemptId, u32);
 
 #[derive(Default)]
 pub(super) struct LabelIndex {
-    entries: BTreeMap<LabelKey, LabelEntry>,
+    /// Its attempt IDs are big-endian integers, which compare faster than arrays.
+    entries: BTreeMap<(u32, [u64; 2], u32), LabelEntry>,
     /// Of the entries, by their link. No count is 0.
     counts: BTreeMap<Option<LinkId>, usize>,
 }
@@ -46,15 +47,15 @@ pub(super) struct LabelIndex {
 impl LabelIndex {
     pub(super) fn insert(&mut self, key: LabelKey, entry: LabelEntry) {
         *self.counts.entry(entry.link).or_default() += 1;
-        self.entries.insert(key, entry);
+        self.entries.insert(convert_key(key), entry);
     }
 
     pub(super) fn get_label(&self, key: &LabelKey) -> Option<&Label> {
-        Some(&self.entries.get(key)?.label)
+        Some(&self.entries.get(&convert_key(*key))?.label)
     }
 
     pub(super) fn remove(&mut self, key: &LabelKey) {
-        if let Some(LabelEntry { link, .. }) = self.entries.remove(key)
+        if let Some(LabelEntry { link, .. }) = self.entries.remove(&convert_key(*key))
             && let Some(count) = self.counts.get_mut(&link)
         {
             *count -= 1;
@@ -176,7 +177,8 @@ impl<T> Parents<T> {
     /// Examines at most one page of reservations, even if it then omits them.
     fn create_own_page(&self, parent_index: u32, request: &ListRequest) -> Page {
         let (first_id, last_id) = request.range.clone().into_inner();
-        let keys = (parent_index, first_id, 0)..=(parent_index, last_id, u32::MAX);
+        let keys = convert_key((parent_index, first_id, 0))
+            ..=convert_key((parent_index, last_id, u32::MAX));
         let mut page = Page::create_empty(&request.range);
         let LabelIndex { entries, counts } = self.reserved.get_labels();
         let is_omitted = |link: &Option<LinkId>| {
@@ -186,7 +188,8 @@ impl<T> Parents<T> {
             return page;
         }
         let entries = entries.range(keys).take(MAX_PAGE_ENTRIES);
-        for (index, (&(_, attempt_id, _), entry)) in entries.enumerate() {
+        for (index, (&(_, [high, low], _), entry)) in entries.enumerate() {
+            let attempt_id = (u128::from(high) << u64::BITS | u128::from(low)).to_be_bytes();
             if !is_omitted(&entry.link) {
                 page.entries.push(PageEntry { attempt_id, label: entry.label.clone() });
             }
@@ -197,6 +200,11 @@ impl<T> Parents<T> {
         page.entries.dedup_by_key(|entry| entry.attempt_id);
         page
     }
+}
+
+fn convert_key((parent_index, attempt_id, index): LabelKey) -> (u32, [u64; 2], u32) {
+    let id = u128::from_be_bytes(attempt_id);
+    (parent_index, [(id >> u64::BITS) as u64, id as u64], index)
 }
 
 fn compute_label_suffix(parent_name: &str) -> [u8; 8] {

@@ -151,6 +151,11 @@ impl Quotas {
         })
     }
 
+    /// Counts the parents that have connected or are enrolled.
+    pub(crate) fn count_parents(&self) -> usize {
+        self.parents.len()
+    }
+
     pub(crate) fn get_total(&self, is_reserved: bool) -> usize {
         self.total[usize::from(is_reserved)]
     }

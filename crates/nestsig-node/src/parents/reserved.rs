@@ -1,6 +1,5 @@
 //! The table of reserved nonces.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use nestsig_wire::listing::Label;
@@ -10,6 +9,7 @@ use slab::Slab;
 
 use super::binding::Binding;
 use super::listing::{LabelEntry, LabelIndex};
+use super::nonce_index::NonceIndex;
 use super::quota::Account;
 
 /// A parent's index and the ID of a nonce reserved for it.
@@ -24,11 +24,10 @@ pub(super) struct Entry<T> {
     pub(super) binding: Option<Box<Binding>>,
 }
 
-/// An ordered map, which grows without a rehashing pause. Random keys leave a third of each B-tree
-/// node empty, so the values are stored densely outside the tree.
+/// The values are stored densely outside the indexes, which are up to half empty.
 pub(super) struct ReservedNonces<T> {
-    /// One tree per parent. The nonce quota keeps the slab's indexes far below 2^32.
-    indexes: Vec<BTreeMap<NonceId, u32>>,
+    /// One per parent. The nonce quota keeps the slab's indexes far below 2^32.
+    indexes: Vec<NonceIndex>,
     values: Slab<Entry<T>>,
     /// Each key ends with an index of `values`.
     labels: LabelIndex,
@@ -46,7 +45,7 @@ impl<T> ReservedNonces<T> {
     }
 
     pub(super) fn get(&self, (parent_index, nonce_id): &ReservationKey) -> Option<&Entry<T>> {
-        let index = *self.indexes.get(*parent_index)?.get(nonce_id)?;
+        let index = self.indexes.get(*parent_index)?.get(nonce_id)?;
         self.values.get(index as usize)
     }
 
@@ -54,7 +53,7 @@ impl<T> ReservedNonces<T> {
         &mut self,
         (parent_index, nonce_id): &ReservationKey,
     ) -> Option<&mut Entry<T>> {
-        let index = *self.indexes.get(*parent_index)?.get(nonce_id)?;
+        let index = self.indexes.get(*parent_index)?.get(nonce_id)?;
         self.values.get_mut(index as usize)
     }
 
@@ -63,7 +62,7 @@ impl<T> ReservedNonces<T> {
         &self,
         (parent_index, nonce_id): &ReservationKey,
     ) -> Option<(AttemptId, Option<&Label>)> {
-        let index = *self.indexes.get(*parent_index)?.get(nonce_id)?;
+        let index = self.indexes.get(*parent_index)?.get(nonce_id)?;
         let attempt_id = self.values.get(index as usize)?.attempt_id;
         Some((attempt_id, self.labels.get_label(&(*parent_index as u32, attempt_id, index))))
     }
@@ -82,7 +81,7 @@ impl<T> ReservedNonces<T> {
         value: T,
     ) {
         let parent_index = account.parent_index;
-        self.indexes.resize_with(self.indexes.len().max(parent_index + 1), BTreeMap::new);
+        self.indexes.resize_with(self.indexes.len().max(parent_index + 1), NonceIndex::default);
         let entry = Entry { account, attempt_id, value: Some(value), binding: None };
         let index = self.values.insert(entry) as u32;
         if let Some(label) = label {
@@ -101,7 +100,7 @@ impl<T> ReservedNonces<T> {
         Some((entry.account, entry.value))
     }
 
-    /// Removes the first nonce of the parent whose ID is in `nonce_ids`, and that has `attempt_number`
+    /// Removes one nonce of the parent whose ID is in `nonce_ids`, and that has `attempt_number`
     /// if one is given.
     pub(crate) fn remove_first(
         &mut self,
@@ -109,10 +108,10 @@ impl<T> ReservedNonces<T> {
         nonce_ids: RangeInclusive<NonceId>,
         attempt_number: Option<u32>,
     ) -> Option<(Account, Option<T>)> {
-        let (&nonce_id, _) =
-            self.indexes.get(parent_index)?.range(nonce_ids).find(|(_, index)| {
+        let (nonce_id, _) =
+            self.indexes.get(parent_index)?.iterate_range(nonce_ids).find(|(_, index)| {
                 attempt_number.is_none_or(|number| {
-                    number == get_attempt_number(&self.values[**index as usize].attempt_id)
+                    number == get_attempt_number(&self.values[*index as usize].attempt_id)
                 })
             })?;
         self.remove(&(parent_index, nonce_id))
@@ -125,24 +124,27 @@ impl<T> ReservedNonces<T> {
         nonce_ids: RangeInclusive<NonceId>,
         attempt_id: &AttemptId,
     ) -> Option<NonceId> {
-        let (nonce_id, _) =
-            self.indexes.get(account.parent_index)?.range(nonce_ids).find(|(_, index)| {
-                let entry = &self.values[**index as usize];
+        let (nonce_id, _) = self.indexes.get(account.parent_index)?.iterate_range(nonce_ids).find(
+            |(_, index)| {
+                let entry = &self.values[*index as usize];
                 entry.attempt_id == *attempt_id && entry.account.share_index == account.share_index
-            })?;
-        Some(*nonce_id)
+            },
+        )?;
+        Some(nonce_id)
     }
 
     /// Returns the index of the first parent with a nonce whose ID is in `nonce_ids`.
     pub(super) fn find_parent(&self, nonce_ids: RangeInclusive<NonceId>) -> Option<usize> {
-        self.indexes.iter().position(|tree| tree.range(nonce_ids.clone()).next().is_some())
+        self.indexes
+            .iter()
+            .position(|index| index.iterate_range(nonce_ids.clone()).next().is_some())
     }
 
     /// Drops the values that match `predicate`, and returns the account of each.
     pub(super) fn remove_if(&mut self, predicate: impl Fn(&T) -> bool) -> Vec<Account> {
         let mut accounts = Vec::new();
-        for (parent_index, tree) in self.indexes.iter_mut().enumerate() {
-            tree.retain(|_, &mut index| {
+        for (parent_index, nonce_index) in self.indexes.iter_mut().enumerate() {
+            nonce_index.retain(|index| {
                 let is_match = self.values[index as usize].value.as_ref().is_some_and(&predicate);
                 if is_match {
                     let entry = self.values.remove(index as usize);
