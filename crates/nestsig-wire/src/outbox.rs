@@ -81,6 +81,11 @@ impl Outbox {
         self.append_record(now + MAX_DEFERRAL, record);
     }
 
+    /// Like [`Self::push_deferred`], for a record that may wait until `due_at`.
+    pub fn push_until(&mut self, due_at: Instant, record: &impl Record) {
+        self.append_record(due_at, record);
+    }
+
     /// Returns when the queued records are due.
     pub fn get_next_timeout(&self) -> Option<Instant> {
         self.flush_at
