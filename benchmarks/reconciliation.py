@@ -1,4 +1,4 @@
-"""The cost of listing 120,000 reservations on three coordinators."""
+"""The cost of making, querying, listing and releasing 120,000 reservations."""
 
 from __future__ import annotations
 
@@ -17,6 +17,7 @@ from pathlib import Path
 
 from cluster import Cluster, Json, fetch_page, start_cluster
 from measurement import LARGE, REPLICATED, SETTINGS, measure_load
+from tail import delay_leaves
 
 RESERVATION_COUNT = 120_000
 BATCH_SIZE = 500
@@ -90,6 +91,16 @@ def count_passes(cluster: Cluster) -> list[float]:
     return [read_metric(process, "nestsig_reconciliation_passes") for process in coordinators]
 
 
+def wait_for_sessions(cluster: Cluster) -> None:
+    """Waits until the first coordinator has signed a further session."""
+    count_sessions = partial(
+        read_metric, cluster.list_processes("coordinator")[0], "nestsig_sessions_total"
+    )
+    initial_count = count_sessions()
+    while count_sessions() == initial_count:
+        time.sleep(0.05)
+
+
 def restart_standby(cluster: Cluster) -> None:
     """Restarts the signer with the fewest reservations, which starts a pass on each coordinator."""
     standby = min(cluster.list_processes("signer"), key=count_reservations)
@@ -133,4 +144,23 @@ def run_reconciliation_load() -> None:
                 print("  passes:", sum(count_passes(cluster)) - initial_count, flush=True)
 
 
-SCENARIOS = (run_reconciliation, run_reconciliation_load)
+def run_bulk_reservations() -> None:
+    """Reserves, queries and releases 120,000 nonces, each beside sessions at `--rate`."""
+    nonces: list[Json] = [{"nonce_id": str(uuid.uuid4())} for _ in range(RESERVATION_COUNT)]
+    reservations = [
+        {**item, "tree": "large", "channel": channel} for channel, item in enumerate(nonces)
+    ]
+
+    def send_calls(call: str, items: list[Json]) -> None:
+        wait_for_sessions(cluster)
+        started_at = time.monotonic()
+        send_batches(cluster, call, items)
+        print(f"{call}: {time.monotonic() - started_at:.1f} s", flush=True)
+
+    with start_cluster(LARGE, OPTIONS) as cluster, delay_leaves(cluster, "slow"):
+        measure_load("quiet", cluster, SETTINGS.rate)
+        for call, items in (("reserve", reservations), ("query", nonces), ("release", nonces)):
+            measure_load(call, cluster, SETTINGS.rate, disturb=partial(send_calls, call, items))
+
+
+SCENARIOS = (run_reconciliation, run_reconciliation_load, run_bulk_reservations)
