@@ -45,6 +45,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [hints-and-self-verification](hints-and-self-verification.md) | One linear combination for a hinted `R` and the signer's own check |
 | [held-rate](held-rate.md) | The held rate, cost and tail latency of `972cbe9`, against `9d3e81e` |
 | [doubling-the-held-rate](doubling-the-held-rate.md) | Results against `972cbe9` |
+| [channel-update-path](channel-update-path.md) | The store operations and frames of an update, and why fewer are safe |
 | [channel-updates](channel-updates.md) | The cost and latency of channel updates |
 | [protocol-arithmetic](protocol-arithmetic.md) | The cost of each protocol step |
 | [arithmetic-per-session](arithmetic-per-session.md) | The arithmetic's roofline, shorter self-verification and counterparty sessions |

@@ -100,6 +100,6 @@ A claim before the trip would prevent that, but costs every session of that tree
 - New excuses: a nonce that different requests or a dishonest parent have named; a top-level device's reply at a stopped or another coordinator; a device with a fault of its own or of its witness;
   `overloaded`, or `late` at the top-level child, for reserved sessions that wait for a slot behind rate limits; `late` at a group without capabilities.
 
-## Not built
+## Later
 
-Local first reads for counterparty sessions, the insertion of `r/NONCE` beside the claim in place of the read that follows it, and releases to the holders only.
+Local first reads and the other reductions are in [channel-update-path](channel-update-path.md).

@@ -373,11 +373,11 @@ impl Coordinator {
                     result => result?,
                 };
                 let (tree_id, payload_bytes) = (tree.id, call.count_payload_bytes());
-                let session = Session::new(
-                    SessionRequest::new(call, tree, origin),
-                    trees.clone(),
-                    log_result,
-                );
+                // A top-level child that signs once would leave its reply with a coordinator that may have no store.
+                let may_speculate = call.nonce_id.is_some()
+                    && !tree.child_ids.iter().any(|id| replicas.consumes_reserved_nonces(*id));
+                let request = SessionRequest::new(call, tree, origin);
+                let session = Session::new(request, trees.clone(), may_speculate, log_result);
                 Route::Task(Box::new(session), tree_id, payload_bytes)
             }
             Call::ReserveNonce { nonce_id, tree, channel } => {
@@ -589,7 +589,8 @@ impl Coordinator {
                     self.tasks.mark_closed_reservation(id);
                 }
             }
-            for (id, reply) in self.store.handle_result(requesters, result) {
+            let is_expired = |key: &[u8]| self.detector.is_expired(key);
+            for (id, reply) in self.store.handle_result(requesters, result, is_expired) {
                 self.deliver_event(now, id, TaskEvent::Stored(reply));
             }
         }

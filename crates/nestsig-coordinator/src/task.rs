@@ -129,11 +129,21 @@ pub(crate) enum Need {
     Reservation { nonce_id: Arc<str>, channel: u32 },
 }
 
+/// How the rounds of a reservation have ended.
+pub(crate) enum ReservationResult {
+    Reserved,
+    /// This node has refused, and the first round had started at this time.
+    Refused(Box<Culprit>, Instant),
+    Undecided,
+}
+
 /// What a task asks of the tree.
 pub(crate) enum TreeCommand {
     Acquire(Demand),
     /// Like `Acquire`, for as many attempts as the hedging budget allows.
     Hedge(Demand, HedgeRequest),
+    /// Tells the reservations that wait for the rounds of this one how they have ended.
+    FinishReserving(Demand, ReservationResult),
     SetHedgeTimer(Instant),
     RecordHedge(Arc<Tree>, HedgeOutcome),
     /// Sends an attempt in the slot that was granted for it. Reserved nonces come with the attempt ID of their reservation.

@@ -10,7 +10,10 @@
 Windows bound a flow's queue, and not its part of that time: before the regression, a flood of successful reservations already raised the median to 131 ms.
 It was seen only where the processes share their cores. In the simulator each has its own, and a flood beyond the signers' capacity leaves the median below 50 ms and rejects no session.
 
-**Fix** Open. The attempt let the coordinator start only 500 calls/s of a flow whose latest round a child had refused, while that child also signed. It cut the refusals to about 6,000 in 9 s, but failed in two ways:
+**Fix** The calls of one client and tree share a refusal. After one, the coordinator sends a single call as a probe, 20 ms later. Its refusal answers every call that had arrived before its first round,
+so a reservation that follows a release never gets an older refusal. A success starts two more calls, and any other result, or a quarter of a call's time, starts all. Nothing is rejected.
+
+A first attempt let the coordinator start only 500 calls/s of a flow whose latest round a child had refused, while that child also signed. It cut the refusals to about 6,000 in 9 s, but failed in two ways:
 
 - It rejects calls at signers with spare capacity, which the simulator's check of rejections forbids.
 - It showed no clear gain. On saturated cores, debug builds had medians of 237 to 1,301 ms with it, 540 to 1,023 ms without it, and 49 to 67 ms without a flood. Both rejected sessions in some runs.
@@ -20,6 +23,6 @@ Not tried: pacing the sealing at the signer, whose delayed refusals would again 
 The [ranks](../reservations/several-rate-limits-collapse-throughput.md) of checks do not apply: they choose among requests that a limit still admits, and a full quota admits none.
 Undoing the earlier fix would again name healthy signers as late.
 
-**Cost** None.
+**Cost** Within a second of a refusal, a reservation waits for up to two probes. A refusal that another auditor's report hides is not shared.
 
-**Tests** The scenario, which is expected to fail. It counts the signers' reports, 39,990 for 4,000 calls, because the delay showed only on few cores. Also the simulator's `flood_of_refused_reservations_does_not_delay_sessions`, which passes.
+**Tests** The scenario counts the signers' reports, which were 39,990 for 4,000 calls, because the delay showed only on few cores. The simulator's `refusals` has the flood, the release and a stalled probe.

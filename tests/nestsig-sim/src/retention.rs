@@ -14,6 +14,7 @@ use nestsig_store::{Change, HORIZON_KEY, Horizon, SCAN_PAGE_KEYS, StoreError, Va
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::cluster::format_address;
 use crate::driver::Input;
 use crate::process::ProcessId;
 use crate::{COORDINATOR, PlantedBug, Simulation};
@@ -71,7 +72,7 @@ struct Sweep {
 
 impl Simulation {
     /// Tells the coordinators the Unix time from now on, and gives later calls IDs that end in a UUIDv7.
-    pub(crate) fn start_wall_clock(&mut self) {
+    pub fn start_wall_clock(&mut self) {
         self.has_wall_clock = true;
         self.list_coordinators()
             .into_iter()
@@ -89,7 +90,7 @@ impl Simulation {
     }
 
     /// Returns a new ID that starts with `prefix`.
-    pub(crate) fn draw_id(&mut self, prefix: &str) -> String {
+    pub fn draw_id(&mut self, prefix: &str) -> String {
         let (number, time_ms) = (self.rng.random::<u64>(), self.get_unix_time_ms());
         match self.has_wall_clock {
             true => format!(
@@ -105,6 +106,17 @@ impl Simulation {
     /// Lets a random coordinator move the horizon to `period` before now, and delete what has expired.
     pub(crate) fn start_sweep(&mut self, period: Duration) {
         let Some(&coordinator) = self.list_coordinators().choose(&mut self.rng) else { return };
+        self.start_sweep_at(coordinator, period)
+    }
+
+    /// Lets the coordinator `replica` delete all that can expire.
+    pub fn start_full_sweep(&mut self, replica: usize) {
+        for coordinator in self.find_processes(&format_address(COORDINATOR, replica)) {
+            self.start_sweep_at(coordinator, Duration::ZERO)
+        }
+    }
+
+    fn start_sweep_at(&mut self, coordinator: ProcessId, period: Duration) {
         let clock_ms = self.get_unix_time_ms();
         let horizon = Horizon { time_ms: clock_ms - period.as_millis() as u64, clock_ms };
         self.checkers.client_history.record_horizon(horizon);

@@ -12,6 +12,7 @@ use nestsig_store::testing::MemoryStore;
 use nestsig_store::{Change, Request, Response, StoreError, Write, is_system_key};
 use rand::RngExt;
 
+use crate::cluster::format_address;
 use crate::driver::Input;
 use crate::process::ProcessId;
 use crate::{COORDINATOR, PlantedBug, Simulation};
@@ -56,6 +57,8 @@ pub(crate) struct StoreModel {
     copies: Vec<MemoryStore>,
     /// The copy of each coordinator's replica index, unless that is the first.
     copy_indexes: BTreeMap<usize, usize>,
+    /// The copy that serves all local reads, as if a failover followed each of them.
+    peeked_copy_index: Option<usize>,
     /// Each value that a key has held, with the time at which it became durable.
     versions: BTreeMap<Bytes, Vec<(Duration, Bytes)>>,
     fault: Option<StoreFault>,
@@ -161,8 +164,20 @@ impl Simulation {
         self.store.latency = latency;
     }
 
+    /// Makes the local reads of the coordinator `replica` this much older, until its faults are cleared.
+    pub fn set_replication_lag(&mut self, replica: usize, lag: Duration) {
+        for id in self.find_processes(&format_address(COORDINATOR, replica)) {
+            self.processes[id].faults.replication_lag = lag;
+        }
+    }
+
+    /// Serves all local reads from the copy `copy_index`, and no other operation.
+    pub fn set_peeked_store(&mut self, copy_index: Option<usize>) {
+        self.store.peeked_copy_index = copy_index;
+    }
+
     /// Returns the index of a new copy of the store of the coordinator `replica`. The original has index 0.
-    pub(crate) fn copy_store(&mut self, replica: usize) -> usize {
+    pub fn copy_store(&mut self, replica: usize) -> usize {
         let store = &mut self.store;
         if store.copies.is_empty() {
             store.copies.push(store.current.clone());
@@ -176,7 +191,7 @@ impl Simulation {
     }
 
     /// Passes the later operations of the coordinator `replica` to the copy `copy_index`, without notice.
-    pub(crate) fn switch_store(&mut self, replica: usize, copy_index: usize) {
+    pub fn switch_store(&mut self, replica: usize, copy_index: usize) {
         self.print_trace(|| format!("coordinator {replica} uses store {copy_index}"));
         self.store.copy_indexes.insert(replica, copy_index);
     }
@@ -218,6 +233,7 @@ impl Simulation {
                 true => self.rng.random_range(0..self.store.copies.len()),
                 false => self.store.get_copy_index(replica),
             };
+            let copy_index = self.store.peeked_copy_index.unwrap_or(copy_index);
             let result = self.store.copies[copy_index].run_request(&operation);
             return self.finish_store_operation(id, serial_number, result);
         }

@@ -6,14 +6,13 @@ the machine. With `--control`, only one reservation is refused.
 """
 
 from support.api import send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_small_topology
 from support.processes import read_metric
 
 BATCH_COUNT, BATCH_SIZE = 4, 1000
 
 
-@known_issue
 def test_refusal_flood_delays_sessions() -> None:
     with Cluster(write_small_topology(), "--allow-counterparty", "--reserved-nonces", 1) as cluster:
         cluster.wait_until_signing("t")

@@ -270,6 +270,11 @@ impl<Caller> RollbackDetector<Caller> {
         self.history.get_settings()?.closure.as_ref()
     }
 
+    /// Returns whether `key` can get no record. Only then can retention or a recovery have removed one that it had.
+    pub(crate) fn is_expired(&self, key: &[u8]) -> bool {
+        is_expired(self.history.get_horizon(), self.get_closure(), key)
+    }
+
     /// Returns whether `key` is that of a reservation which an accepted loss may include.
     pub(crate) fn is_closed_reservation(&self, key: &[u8]) -> bool {
         key.first() == Some(&ReservationRecord::KEY_PREFIX) && is_closed(self.get_closure(), key)

@@ -1,8 +1,8 @@
 //! Batches the coordinator's operations on the record store.
 //!
 //! Retention deletes a reservation together with its consumption, and a call that has read the former can
-//! then insert another. A task therefore receives a consumption only if a later read still finds its
-//! reservation, and otherwise a reply that [is expired](StoreReply::is_expired).
+//! then insert another. So if the reservation's key has expired, a task receives a consumption only if a later read
+//! still finds the reservation, and otherwise a reply that [is expired](StoreReply::is_expired).
 
 use bytes::Bytes;
 use nestsig_records::call::{CallError, ErrorCode, TaskId};
@@ -22,10 +22,10 @@ const MAX_SHRINKING_COUNT: usize = 64;
 /// An operation on one record. Its task receives one [`StoreReply`].
 #[derive(Clone)]
 pub(crate) enum StoreRequest {
-    Read {
-        key: Bytes,
-        is_linearizable: bool,
-    },
+    /// A local read that no witness checks. Its value may be outdated, or from another copy of the store.
+    Peek(Bytes),
+    /// A linearizable read.
+    Read(Bytes),
     Insert(Bytes, Bytes),
     Erase(Bytes, Bytes),
     /// An erasure that only saves space, and so waits to share a write.
@@ -35,7 +35,11 @@ pub(crate) enum StoreRequest {
 impl StoreRequest {
     /// Reads the record of `id` linearizably.
     pub(crate) fn read_record<R: StoredRecord>(id: &str) -> Self {
-        Self::Read { key: encode_key::<R>(id), is_linearizable: true }
+        Self::Read(encode_key::<R>(id))
+    }
+
+    pub(crate) fn peek_record<R: StoredRecord>(id: &str) -> Self {
+        Self::Peek(encode_key::<R>(id))
     }
 
     /// Replies with the record that `id` durably holds, which may be an earlier one.
@@ -53,10 +57,21 @@ impl StoreRequest {
 #[derive(Debug)]
 pub(crate) struct StoreReply {
     key_prefix: u8,
+    is_peek: bool,
     value: Result<Option<Bytes>, CallError>,
 }
 
 impl StoreReply {
+    /// Returns whether the request was a [`StoreRequest::Peek`].
+    pub(crate) fn is_peek(&self) -> bool {
+        self.is_peek
+    }
+
+    /// Returns the encoded record, if the key has one.
+    pub(crate) fn get_value(&self) -> Option<&Bytes> {
+        self.value.as_ref().ok()?.as_ref()
+    }
+
     /// Returns whether the request was for a record of type `R`.
     pub(crate) fn is_for<R: StoredRecord>(&self) -> bool {
         self.key_prefix == R::KEY_PREFIX
@@ -98,6 +113,8 @@ impl StoreReply {
 /// What the result for one key is needed for.
 enum Requester {
     Task(TaskId),
+    /// Like `Task`, for a [`StoreRequest::Peek`].
+    Peek(TaskId),
     /// Like `Task`, for a [`StoreRequest::Shrink`].
     Shrinking(TaskId),
     /// The task receives this consumption if the key, which is its reservation's, has a record.
@@ -119,6 +136,7 @@ impl Requesters {
     pub(crate) fn iterate_tasks(&self) -> impl Iterator<Item = (TaskId, &Bytes)> {
         self.0.iter().map(|(requester, key)| match requester {
             Requester::Task(id)
+            | Requester::Peek(id)
             | Requester::Shrinking(id)
             | Requester::Confirmation(id, _)
             | Requester::LossPath(id, ..) => (*id, key),
@@ -128,26 +146,37 @@ impl Requesters {
 
 #[derive(Default)]
 pub(crate) struct StoreQueue {
+    peeks: Vec<(Requester, Bytes, Bytes)>,
     reads: Vec<(Requester, Bytes, Bytes)>,
     insertions: Vec<(Requester, Bytes, Bytes)>,
     erasures: Vec<(Requester, Bytes, Bytes)>,
     shrinkings: Vec<(Requester, Bytes, Bytes)>,
-    /// One linearizable read makes all of its batch so, which keeps the batch together.
-    has_linearizable_read: bool,
 }
 
 impl StoreQueue {
     pub(crate) fn push_request(&mut self, id: TaskId, request: StoreRequest) {
-        let is_shrinking = matches!(request, StoreRequest::Shrink(..));
-        let requester = if is_shrinking { Requester::Shrinking(id) } else { Requester::Task(id) };
-        self.queue_request(requester, request);
+        match request {
+            StoreRequest::Peek(key) => self.peeks.push((Requester::Peek(id), key, Bytes::new())),
+            StoreRequest::Read(key) => self.queue_read(Requester::Task(id), key),
+            StoreRequest::Insert(key, value) => {
+                self.insertions.push((Requester::Task(id), key, value))
+            }
+            StoreRequest::Erase(key, value) => {
+                self.erasures.push((Requester::Task(id), key, value))
+            }
+            StoreRequest::Shrink(key, value) => {
+                self.shrinkings.push((Requester::Shrinking(id), key, value))
+            }
+        }
     }
 
-    /// Returns the replies that `result` completes, and queues the reads that the others wait for.
+    /// Returns the replies that `result` completes, and queues the reads that the others wait for. `is_expired` tells
+    /// whether a key was expired in the state that `result` shows, or is in a later one.
     pub(crate) fn handle_result(
         &mut self,
         Requesters(requesters): Requesters,
         result: StoreResult,
+        is_expired: impl Fn(&[u8]) -> bool,
     ) -> Vec<(TaskId, StoreReply)> {
         let values = match result {
             Ok(values) if values.len() == requesters.len() => {
@@ -156,10 +185,10 @@ impl StoreQueue {
             Ok(_) => vec![Err(create_store_error("wrong number of values")); requesters.len()],
             Err(cause) => vec![Err(create_store_error(&cause.to_string())); requesters.len()],
         };
-        let replies = requesters.into_iter().zip(values);
-        replies
-            .filter_map(|((requester, key), value)| self.handle_value(requester, key, value))
-            .collect()
+        let replies = requesters.into_iter().zip(values).filter_map(|((requester, key), value)| {
+            self.handle_value(requester, key, value, &is_expired)
+        });
+        replies.collect()
     }
 
     fn handle_value(
@@ -167,8 +196,13 @@ impl StoreQueue {
         requester: Requester,
         key: Bytes,
         value: Result<Option<Bytes>, CallError>,
+        is_expired: impl Fn(&[u8]) -> bool,
     ) -> Option<(TaskId, StoreReply)> {
+        let create_reply = |key_prefix, value| StoreReply { key_prefix, is_peek: false, value };
         let (id, key, value) = match (requester, value) {
+            (Requester::Peek(id), value) => {
+                return Some((id, StoreReply { key_prefix: key[0], is_peek: true, value }));
+            }
             (Requester::Task(id) | Requester::Shrinking(id), Ok(Some(value))) => {
                 if let Some(path_key) = find_path_key(&key, &value) {
                     self.queue_read(Requester::LossPath(id, key, value), path_key);
@@ -186,42 +220,30 @@ impl StoreQueue {
                     let exists = reservation.is_some_and(|value| value != EXPIRED_VALUE);
                     Some(if exists { consumption } else { EXPIRED_VALUE.into() })
                 });
-                return Some((id, StoreReply { key_prefix: ConsumptionRecord::KEY_PREFIX, value }));
+                return Some((id, create_reply(ConsumptionRecord::KEY_PREFIX, value)));
             }
         };
         match (ConsumptionRecord::find_reservation_key(&key), value) {
-            (Some(reservation_key), Ok(Some(consumption))) => {
+            (Some(reservation_key), Ok(Some(consumption))) if is_expired(&reservation_key) => {
                 self.queue_read(Requester::Confirmation(id, consumption), reservation_key);
                 None
             }
-            (_, value) => Some((id, StoreReply { key_prefix: key[0], value })),
+            (_, value) => Some((id, create_reply(key[0], value))),
         }
     }
 
     fn queue_read(&mut self, requester: Requester, key: Bytes) {
-        self.queue_request(requester, StoreRequest::Read { key, is_linearizable: true });
-    }
-
-    fn queue_request(&mut self, requester: Requester, request: StoreRequest) {
-        match request {
-            StoreRequest::Read { key, is_linearizable } => {
-                self.has_linearizable_read |= is_linearizable;
-                self.reads.push((requester, key, Bytes::new()));
-            }
-            StoreRequest::Insert(key, value) => self.insertions.push((requester, key, value)),
-            StoreRequest::Erase(key, value) => self.erasures.push((requester, key, value)),
-            StoreRequest::Shrink(key, value) => self.shrinkings.push((requester, key, value)),
-        }
+        self.reads.push((requester, key, Bytes::new()));
     }
 
     /// Removes the next operation. Once the coordinator `is_idle`, nothing waits for another.
     pub(crate) fn pop_operation(&mut self, is_idle: bool) -> Option<(StoreOperation, Requesters)> {
+        let list_keys = |entries: Vec<Entry>| entries.into_iter().map(|entry| entry.key).collect();
+        if let Some((entries, requesters)) = take_entries(&mut self.peeks) {
+            return Some((StoreOperation::Peek(list_keys(entries)), requesters));
+        }
         if let Some((entries, requesters)) = take_entries(&mut self.reads) {
-            let is_linearizable = self.has_linearizable_read;
-            self.has_linearizable_read &= !self.reads.is_empty();
-            let keys = entries.into_iter().map(|entry| entry.key).collect();
-            let read = if is_linearizable { StoreOperation::Read } else { StoreOperation::Peek };
-            return Some((read(keys), requesters));
+            return Some((StoreOperation::Read(list_keys(entries)), requesters));
         }
         if let Some((entries, requesters)) = take_entries(&mut self.insertions) {
             return Some((StoreOperation::Write(Change::Insert(entries)), requesters));
@@ -265,7 +287,7 @@ mod tests {
 
     use super::*;
 
-    /// Returns the reply to the insertion of a second claim, after the read of its reservation has `result`.
+    /// Returns the reply to the insertion of a second claim, after the read of its expired reservation has `result`.
     fn insert_claim(result: StoreResult) -> Result<Consumption, ErrorCode> {
         let mut queue = StoreQueue::default();
         let claim =
@@ -273,11 +295,12 @@ mod tests {
         let id = ConsumptionRecord::format_id("nonce", 1);
         queue.push_request(7, StoreRequest::insert_record(&id, &claim));
         let (_, requesters) = queue.pop_operation(false).unwrap();
-        assert!(queue.handle_result(requesters, Ok(vec![Some(encode_record(&claim))])).is_empty());
+        let values = vec![Some(encode_record(&claim))];
+        assert!(queue.handle_result(requesters, Ok(values), |_| true).is_empty());
         let (operation, requesters) = queue.pop_operation(false).unwrap();
         let keys = vec![encode_key::<ReservationRecord>("nonce")];
         assert_eq!(operation, StoreOperation::Read(keys));
-        let (_, reply) = queue.handle_result(requesters, result).remove(0);
+        let (_, reply) = queue.handle_result(requesters, result, |_| true).remove(0);
         let stored = reply.decode_write::<ConsumptionRecord>();
         stored.map(|record| record.consumption).map_err(|error| error.code)
     }

@@ -11,6 +11,7 @@ pub(crate) mod listing;
 pub(crate) mod outages;
 pub(crate) mod queries;
 pub(crate) mod reconciliation;
+pub(crate) mod refusals;
 pub(crate) mod repeat;
 pub(crate) mod reservation_state;
 
@@ -19,32 +20,31 @@ use std::time::Instant;
 
 use nestsig_node::fanout::ChildId;
 use nestsig_records::call::{Answer, CallError, Culprit, ErrorCode, Origin, Reservation};
-use nestsig_records::records::{ReservationRecord, encode_key};
+use nestsig_records::records::ReservationRecord;
 use nestsig_wire::AttemptId;
 use nestsig_wire::report::Reason;
 
 use crate::blame::failed_rounds::FailedRounds;
 use crate::blame::store_delay::StoreDelay;
 use crate::blame::{Blame, Inquiry};
-use crate::durability::store_queue::{StoreReply, StoreRequest};
+use crate::durability::store_queue::StoreRequest;
 use crate::reservation::commitment::Commitment;
 use crate::reservation::repeat::RepeatedReservation;
 use crate::session::final_read::FinalRead;
 use crate::session::retried_insertion::RetriedInsertion;
 use crate::task::{
-    Command, Commands, Demand, Denial, Event, Need, Step, Task, TreeCommand, compute_retry_delay,
+    Command, Commands, Demand, Denial, Event, Need, ReservationResult, Step, Task, TreeCommand,
+    compute_retry_delay,
 };
 use crate::trees::Tree;
 
 enum State {
-    Reading {
-        is_linearizable: bool,
-    },
+    Reading,
     /// It waits for a slot, a round or the next retry.
     Committing,
     /// It writes past the call's deadline, because only the store's answer tells whether the
     /// signers must keep the nonce or discard it.
-    Recording(AttemptId, RetriedInsertion),
+    Recording(AttemptId, Reservation, RetriedInsertion),
     Failing(FinalRead),
     Repeating(RepeatedReservation),
 }
@@ -57,6 +57,8 @@ pub(crate) struct Reserving {
     state: State,
     failure_count: u32,
     failed_rounds: FailedRounds,
+    /// When the first of them started.
+    first_round_at: Option<Instant>,
     store_delay: StoreDelay,
 }
 
@@ -68,10 +70,13 @@ impl Task for Reserving {
         commands: &mut Commands,
     ) -> Step<Answer> {
         match (&mut self.state, event) {
-            (State::Reading { is_linearizable }, Event::Stored(reply)) => {
+            (State::Reading, Event::Stored(reply)) => {
+                let is_peek = reply.is_peek();
                 match reply.decode_read()? {
                     // Retention may have deleted the record before this call started.
-                    Some(_) if !*is_linearizable => self.read_record(true, commands),
+                    Some(_) if is_peek => commands.push(
+                        StoreRequest::read_record::<ReservationRecord>(&self.nonce_id).into(),
+                    ),
                     Some(record) => return self.match_record(&record, commands),
                     None => {
                         self.store_delay = StoreDelay(now - self.origin.opened_at);
@@ -80,10 +85,17 @@ impl Task for Reserving {
                 }
             }
             // A stale miss only wastes a round, since the insertion returns the earlier record.
-            (State::Reading { .. }, _) => self.read_record(false, commands),
-            (&mut State::Recording(attempt_id, ref mut insertion), event) => {
+            (State::Reading, _) => {
+                commands.push(StoreRequest::peek_record::<ReservationRecord>(&self.nonce_id).into())
+            }
+            (&mut State::Recording(attempt_id, reservation, ref mut insertion), event) => {
                 if let Some(reply) = insertion.handle_event(now, event, commands) {
-                    return self.finish_write(attempt_id, reply, commands);
+                    if insertion.is_stored(&reply) {
+                        return Ok(Some(Answer::Reservation(reservation)));
+                    }
+                    let tree = Some(self.tree.clone());
+                    commands.push(TreeCommand::Cancel(tree, attempt_id).into());
+                    return self.match_record(&reply.decode_write()?, commands);
                 }
             }
             (State::Failing(read), Event::Stored(reply)) => {
@@ -108,6 +120,7 @@ impl Task for Reserving {
             (_, Event::Failed(_, evidence)) => {
                 // The first round may have been shortened, and a node that is silent may return.
                 let is_retryable = evidence.fault.is_retryable || self.failure_count == 0;
+                self.first_round_at.get_or_insert(evidence.period.start);
                 self.failed_rounds.record_round(evidence);
                 self.retry_round(now, is_retryable, commands);
             }
@@ -141,34 +154,46 @@ impl Reserving {
             nonce_id,
             tree,
             channel,
-            state: State::Reading { is_linearizable: false },
+            state: State::Reading,
             failure_count: 0,
             failed_rounds: FailedRounds::default(),
+            first_round_at: None,
             store_delay: StoreDelay::default(),
         }
     }
 
-    fn read_record(&mut self, is_linearizable: bool, commands: &mut Commands) {
-        let key = encode_key::<ReservationRecord>(&self.nonce_id);
-        commands.push(StoreRequest::Read { key, is_linearizable }.into());
-        self.state = State::Reading { is_linearizable };
-    }
-
     fn report_error(&mut self, error: CallError, commands: &mut Commands) {
+        let refusal = error.culprits.first().filter(|culprit| is_refusal(culprit));
+        let result = match (refusal, self.first_round_at) {
+            (Some(culprit), Some(started_at)) => {
+                Some(ReservationResult::Refused(Box::new(culprit.clone()), started_at))
+            }
+            // It has shared the refusal of another call.
+            (Some(_), None) => None,
+            (None, _) => Some(ReservationResult::Undecided),
+        };
+        result.into_iter().for_each(|result| self.report_result(result, commands));
         let read = FinalRead::start::<ReservationRecord>(&self.nonce_id, error, commands);
         self.state = State::Failing(read);
     }
 
+    fn report_result(&self, result: ReservationResult, commands: &mut Commands) {
+        commands.push(TreeCommand::FinishReserving(self.create_demand(), result).into());
+    }
+
     fn acquire_slot(&mut self, commands: &mut Commands) {
         self.state = State::Committing;
-        let demand = Demand {
+        commands.push(TreeCommand::Acquire(self.create_demand()).into());
+    }
+
+    fn create_demand(&self) -> Demand {
+        Demand {
             tree: self.tree.clone(),
             origin: self.origin.clone(),
             need: Need::Reservation { nonce_id: self.nonce_id.clone(), channel: self.channel },
             payload_bytes: 0,
             is_first: self.failure_count == 0,
-        };
-        commands.push(TreeCommand::Acquire(demand).into());
+        }
     }
 
     fn retry_round(&mut self, now: Instant, is_retryable: bool, commands: &mut Commands) {
@@ -203,25 +228,9 @@ impl Reserving {
             reservation,
             parts: commitment.parts,
         };
+        self.report_result(ReservationResult::Reserved, commands);
         let insertion = RetriedInsertion::start(&self.nonce_id, &record, commands);
-        self.state = State::Recording(record.attempt_id, insertion);
-    }
-
-    fn finish_write(
-        &mut self,
-        attempt_id: AttemptId,
-        reply: StoreReply,
-        commands: &mut Commands,
-    ) -> Step<Answer> {
-        let stored = reply.decode_write::<ReservationRecord>();
-        if let Ok(stored) = &stored
-            && stored.attempt_id == attempt_id
-            && !stored.is_finished()
-        {
-            return Ok(Some(Answer::Reservation(stored.reservation)));
-        }
-        commands.push(TreeCommand::Cancel(Some(self.tree.clone()), attempt_id).into());
-        self.match_record(&stored?, commands)
+        self.state = State::Recording(record.attempt_id, reservation, insertion);
     }
 
     fn match_record(

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nestsig_node::ConfigError;
-use nestsig_node::control::admission::{Admission, Blocker, Removal, Stage, Stages, Waiter};
+use nestsig_node::control::admission::{
+    Admission, Blocker, FlowKey, Removal, Stage, Stages, Waiter,
+};
 use nestsig_node::control::hedging::{HedgeRequest, Hedging, HedgingPolicy, Load};
 use nestsig_node::control::margins::{MIN_BLAME_TIMEOUT, MIN_RETRY_TIMEOUT, compute_tree_timeout};
 use nestsig_node::fanout::{ChildId, FetchTarget};
@@ -34,8 +36,9 @@ use crate::reservation::labels::LabelKey;
 use crate::reservation::listing::PendingPages;
 use crate::reservation::outages::{Outages, SHORT_FETCH_TIMEOUT, is_lasting_outage};
 use crate::reservation::queries::{Query, QueryKind};
+use crate::reservation::refusals::RefusedFlows;
 use crate::session::attempt::SessionRequest;
-use crate::task::{Demand, Denial, Event, Need, TreeCommand};
+use crate::task::{Demand, Denial, Event, Need, ReservationResult, TreeCommand};
 use crate::timer_batches::TimerBatches;
 use crate::trees::{Tree, Trees};
 
@@ -66,6 +69,7 @@ pub(crate) struct Dispatcher {
     /// Whether the store serves only reads, so that no new call can start.
     pub(crate) is_store_read_only: bool,
     admission: Admission<Applicant>,
+    refused_flows: RefusedFlows<Applicant>,
     queries: Admission<Query>,
     hedging: Hedging,
     diagnoses: Diagnoses,
@@ -97,6 +101,7 @@ impl Dispatcher {
             audit_key: audit_key.clone(),
             is_store_read_only: false,
             admission: Admission::default(),
+            refused_flows: RefusedFlows::default(),
             queries: Admission::default(),
             hedging: Hedging::default(),
             diagnoses: Diagnoses::default(),
@@ -130,7 +135,13 @@ impl Dispatcher {
 
     pub(crate) fn execute_command(&mut self, now: Instant, id: TaskId, command: TreeCommand) {
         match command {
-            TreeCommand::Acquire(demand) => self.acquire_slot(now, Applicant { id, demand }),
+            TreeCommand::Acquire(demand) => {
+                let applicant = self.refused_flows.admit_waiter(Applicant { id, demand });
+                applicant.into_iter().for_each(|applicant| self.acquire_slot(now, applicant))
+            }
+            TreeCommand::FinishReserving(demand, result) => {
+                self.finish_reserving(now, Applicant { id, demand }.get_flow_key(), result)
+            }
             TreeCommand::Hedge(demand, request) => {
                 self.request_hedge(now, Applicant { id, demand }, request)
             }
@@ -172,7 +183,9 @@ impl Dispatcher {
                 let nonces = restore_nonces(self.rounds.fanout.replicas(), &tree, &record);
                 self.rounds.fanout.remove_kept_replies(&nonces.unwrap_or_default())
             }
-            TreeCommand::ReturnNonces(nonces) => {
+            TreeCommand::ReturnNonces(mut nonces) => {
+                // A reserved nonce ends only with its record.
+                nonces.retain(|nonce| !nonce.is_reserved());
                 self.rounds.slots.release_slots(now, id, 1);
                 self.rounds.fanout.return_nonces(now, nonces);
             }
@@ -239,6 +252,10 @@ impl Dispatcher {
         }
         self.probes.record_supply(|child_id| self.rounds.fanout.count_nonces(child_id) > 0);
         let is_sweep_due = self.sweep_at.take_if(|sweep_at| *sweep_at <= now).is_some();
+        if is_sweep_due {
+            let due = self.refused_flows.take_due_waiters(now);
+            due.into_iter().for_each(|applicant| self.acquire_slot(now, applicant));
+        }
         if is_sweep_due || self.admission.count_flows() <= MAX_PROMPT_FLOW_COUNT {
             let mut blocked_count = 0;
             while let Some((applicant, blocker)) =
@@ -253,7 +270,9 @@ impl Dispatcher {
             self.start_probes(now);
         }
         self.serve_queries(now, is_sweep_due);
-        if self.admission.count_flows() + self.queries.count_flows() > 0 {
+        if self.admission.count_flows() + self.queries.count_flows() > 0
+            || !self.refused_flows.is_empty()
+        {
             self.sweep_at.get_or_insert(now + SWEEP_INTERVAL);
         }
     }
@@ -473,6 +492,25 @@ impl Dispatcher {
         if let Some(applicant) = self.admission.admit_waiter(now, applicant, &self.rounds) {
             self.grant_slot(now, applicant, None);
         }
+    }
+
+    fn finish_reserving(&mut self, now: Instant, key: FlowKey, result: ReservationResult) {
+        let started = match result {
+            ReservationResult::Reserved => self.refused_flows.record_success(&key),
+            ReservationResult::Undecided => self.refused_flows.remove_flow(&key),
+            ReservationResult::Refused(culprit, started_at) => {
+                let queued = self.admission.remove_flows(|other, _| *other == key);
+                let (queued, retries) = queued.into_iter().partition(Applicant::is_first);
+                for Applicant { id, .. } in
+                    self.refused_flows.record_refusal(now, key, started_at, queued)
+                {
+                    let blame = Blame::Awaited(Some(Culprit::clone(&culprit)));
+                    self.rounds.events.push_back((id, Event::Blamed(blame)));
+                }
+                retries
+            }
+        };
+        started.into_iter().for_each(|applicant| self.acquire_slot(now, applicant));
     }
 
     fn request_hedge(&mut self, now: Instant, mut applicant: Applicant, mut request: HedgeRequest) {

@@ -239,7 +239,7 @@ impl RecordReader {
     }
 }
 
-fn create_answer(
+pub(crate) fn create_answer(
     record: &SessionRecord,
     completion: Option<CompletionRecord>,
 ) -> Result<Answer, CallError> {

@@ -9,23 +9,25 @@ pub(crate) mod lookup;
 pub(crate) mod pooled_attempts;
 pub(crate) mod reserved_attempts;
 pub(crate) mod retried_insertion;
+pub(crate) mod speculation;
 pub(crate) mod unknown_tree;
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use nestsig_node::fanout::ChildId;
-use nestsig_records::call::{Answer, CallError, ResultLogger};
-use nestsig_records::records::{ReservationRecord, SessionOutcome, SessionRecord, encode_key};
+use nestsig_records::call::{Answer, CallError, ErrorCode, ResultLogger};
+use nestsig_records::records::{ReservationRecord, SessionOutcome, SessionRecord};
 
 use crate::blame::store_delay::StoreDelay;
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::session::attempt::SessionRequest;
 use crate::session::final_read::FinalRead;
-use crate::session::lookup::{RecordReader, compute_digest_without_tree};
+use crate::session::lookup::{RecordReader, compute_digest_without_tree, create_answer};
 use crate::session::pooled_attempts::PooledAttempts;
-use crate::session::reserved_attempts::ReservedAttempts;
+use crate::session::reserved_attempts::{ReservedAttempts, validate_reservation};
 use crate::session::retried_insertion::RetriedInsertion;
+use crate::session::speculation::Speculation;
 use crate::task::{Command, Commands, Counter, Event, Step, Task, TreeCommand};
 use crate::trees::{Trees, check_tree_access};
 use crate::validation::require_valid;
@@ -43,9 +45,7 @@ enum State {
     LookingUpQueued {
         is_started: bool,
     },
-    LookingUp {
-        is_linearizable: bool,
-    },
+    LookingUp,
     /// It has no record, and waits for that of its reservation.
     ReadingReservation,
     Signing(PooledAttempts),
@@ -54,7 +54,8 @@ enum State {
     Deriving(Box<Conclusion>, Option<Box<ReservedAttempts>>),
     /// It records its result once the audit log has a line for it.
     Logging(Box<SessionRecord>, Option<Box<ReservedAttempts>>),
-    Recording,
+    /// It inserts the outcome of an attempt with pooled nonces.
+    Recording(SessionOutcome),
     /// Only the store's answer tells whether the holders must keep their replies.
     RecordingReserved(Box<ReservedAttempts>, Box<RetriedInsertion>),
     Failing(FinalRead),
@@ -67,6 +68,9 @@ pub(crate) struct Session {
     state: State,
     /// The reservation is read together with the session's own record.
     reservation: Option<Box<StoreReply>>,
+    /// Whether its reserved nonce may be sent before those reads have ended.
+    may_speculate: bool,
+    speculation: Option<Box<Speculation>>,
     log_result: Option<ResultLogger>,
     /// When it stopped waiting for its batch, or for another call.
     started_at: Instant,
@@ -91,6 +95,10 @@ impl Task for Session {
         if let Event::Started { .. } = event {
             self.started_at = now;
         }
+        let is_checked_reply = matches!(&event, Event::Stored(reply) if !reply.is_peek());
+        if let Some(speculation) = self.speculation.as_mut().filter(|_| !is_checked_reply) {
+            return speculation.handle_event(now, &self.request, event, commands).map(|()| None);
+        }
         match (&mut self.state, event) {
             (_, Event::Queued) => {
                 let session_id = &self.request.call.session_id;
@@ -108,20 +116,26 @@ impl Task for Session {
                     None => self.state = State::Idle,
                 }
             }
-            (state, Event::Stored(reply)) if reply.is_for::<ReservationRecord>() => {
-                self.reservation = Some(Box::new(reply));
-                if matches!(state, State::ReadingReservation) {
-                    self.begin_signing(now, commands)?;
-                }
-            }
-            (State::LookingUp { is_linearizable }, Event::Stored(reply)) => {
+            (State::LookingUp, Event::Stored(reply)) if reply.is_for::<SessionRecord>() => {
+                let is_peek = reply.is_peek();
                 match reply.decode_read::<SessionRecord>()? {
                     // The record may have been erased or deleted before this call started.
-                    Some(_) if !*is_linearizable => self.read_record(true, commands),
+                    Some(_) if is_peek => {
+                        let session_id = &self.request.call.session_id;
+                        commands.push(StoreRequest::read_record::<SessionRecord>(session_id).into())
+                    }
                     Some(record) => {
                         return self.conclude(Conclusion::Found(Box::new(record)), commands);
                     }
-                    None => self.begin_signing(now, commands)?,
+                    None => return self.begin_signing(now, commands),
+                }
+            }
+            // The linearizable reads were faster.
+            (_, Event::Stored(reply)) if reply.is_peek() => {}
+            (state, Event::Stored(reply)) if reply.is_for::<ReservationRecord>() => {
+                self.reservation = Some(Box::new(reply));
+                if matches!(state, State::ReadingReservation) {
+                    return self.begin_signing(now, commands);
                 }
             }
             (State::Signing(attempts), event) => {
@@ -134,18 +148,23 @@ impl Task for Session {
             }
             (State::Deriving(..), Event::KeyDerived) => {
                 let State::Deriving(conclusion, reserved) =
-                    std::mem::replace(&mut self.state, State::Recording)
+                    std::mem::replace(&mut self.state, State::Idle)
                 else {
                     unreachable!("the state was matched")
                 };
-                self.state = reserved.map_or(State::Recording, State::SigningReserved);
+                self.state = reserved.map_or(State::Idle, State::SigningReserved);
                 return self.conclude(*conclusion, commands);
             }
             (State::Logging(record, reserved), Event::ResultLogged) => {
                 self.state = start_insertion(&self.request, record, reserved.take(), commands);
             }
-            (State::Recording, Event::Stored(reply)) => {
-                return self.answer_from_record(reply.decode_write()?, commands);
+            (State::Recording(outcome), Event::Stored(reply)) => {
+                let record: SessionRecord = reply.decode_write()?;
+                // No other call has this partial signature. So its completion or erasure is concurrent with this one.
+                if record.outcome == *outcome && outcome.get_incomplete().is_some() {
+                    return create_answer(&record, None).map(Some);
+                }
+                return self.answer_from_record(record, commands);
             }
             (State::RecordingReserved(reserved, insertion), event) => {
                 if let Some(reply) = insertion.handle_event(now, event, commands) {
@@ -178,6 +197,7 @@ impl Session {
     pub(crate) fn new(
         request: SessionRequest,
         trees: Arc<Trees>,
+        may_speculate: bool,
         log_result: Option<ResultLogger>,
     ) -> Self {
         Self {
@@ -186,37 +206,38 @@ impl Session {
             trees,
             state: State::Idle,
             reservation: None,
+            may_speculate,
+            speculation: None,
             log_result,
         }
     }
 
     fn start(&mut self, has_waited: bool, commands: &mut Commands) {
-        // A stale miss only wastes an attempt, since the insertion returns the earlier record. An
-        // erased commitment, however, must not reach the signers again.
-        self.read_record(has_waited || self.request.call.selector.counterparty.is_some(), commands);
-        let nonce_id = self.request.call.nonce_id.as_deref();
-        commands
-            .extend(nonce_id.map(|id| StoreRequest::read_record::<ReservationRecord>(id).into()));
+        let call = &self.request.call;
+        self.state = State::LookingUp;
+        // A stale miss only wastes an attempt with pooled nonces, since the insertion returns the earlier record.
+        if !has_waited && call.nonce_id.is_none() && call.counterparty_partial_signature.is_none() {
+            return commands
+                .push(StoreRequest::peek_record::<SessionRecord>(&call.session_id).into());
+        }
+        commands.push(StoreRequest::read_record::<SessionRecord>(&call.session_id).into());
+        let Some(nonce_id) = &call.nonce_id else { return };
+        commands.push(StoreRequest::read_record::<ReservationRecord>(nonce_id).into());
+        if self.may_speculate && !has_waited {
+            self.speculation =
+                Some(Box::new(Speculation::start(&call.session_id, nonce_id, commands)));
+        }
     }
 
-    fn read_record(&mut self, is_linearizable: bool, commands: &mut Commands) {
-        let key = encode_key::<SessionRecord>(&self.request.call.session_id);
-        commands.push(StoreRequest::Read { key, is_linearizable }.into());
-        self.state = State::LookingUp { is_linearizable };
-    }
-
-    fn begin_signing(&mut self, now: Instant, commands: &mut Commands) -> Result<(), CallError> {
-        let (request, call) = (self.request.clone(), &self.request.call);
-        self.state = match (&call.nonce_id, self.reservation.take()) {
+    fn begin_signing(&mut self, now: Instant, commands: &mut Commands) -> Step<Answer> {
+        let request = self.request.clone();
+        self.state = match (&request.call.nonce_id, self.reservation.take()) {
             (Some(nonce_id), Some(reply)) => {
-                match ReservedAttempts::start(request, nonce_id, *reply, commands) {
-                    Ok(attempts) => State::SigningReserved(Box::new(attempts)),
-                    Err(error) => self.start_final_read(error, commands),
-                }
+                return self.begin_reserved_signing(now, nonce_id, *reply, commands);
             }
             (Some(_), None) => State::ReadingReservation,
             (None, _) => {
-                require_valid(call.counterparty_partial_signature.is_none(), || {
+                require_valid(request.call.counterparty_partial_signature.is_none(), || {
                     "counterparty_partial_signature requires nonce_id, or a repeat of a recorded session: \
                      it depends on our nonce"
                         .into()
@@ -228,7 +249,46 @@ impl Session {
                 ))
             }
         };
-        Ok(())
+        Ok(None)
+    }
+
+    /// Continues from the `reply` to the linearizable read of the reservation `nonce_id`.
+    fn begin_reserved_signing(
+        &mut self,
+        now: Instant,
+        nonce_id: &str,
+        reply: StoreReply,
+        commands: &mut Commands,
+    ) -> Step<Answer> {
+        let mut attempt =
+            self.speculation.take().and_then(|speculation| speculation.into_attempt());
+        if let Some(attempt) =
+            attempt.take_if(|attempt| reply.get_value() == Some(&attempt.reservation))
+        {
+            self.state = State::SigningReserved(attempt.attempts);
+            for event in attempt.deferred_events {
+                if let Some(answer) = self.handle_event(now, event, commands)? {
+                    return Ok(Some(answer));
+                }
+            }
+            return Ok(None);
+        }
+        self.state = match validate_reservation(&self.request, nonce_id, reply) {
+            // The events of a second attempt could not be told from those of the first.
+            Ok(record) if attempt.is_some() && !record.is_finished() => {
+                let message = format!(
+                    "the record store has failed over while nonce {nonce_id:?} was read; repeat the call with the same ID"
+                );
+                return Err(CallError::new(ErrorCode::OutcomeUnknown, message));
+            }
+            Ok(record) => {
+                let attempts =
+                    ReservedAttempts::start(self.request.clone(), nonce_id, record, commands);
+                State::SigningReserved(Box::new(attempts))
+            }
+            Err(error) => self.start_final_read(error, commands),
+        };
+        Ok(None)
     }
 
     fn follow_attempts(
@@ -254,7 +314,8 @@ impl Session {
 
     /// Records a decided outcome or answers from a record, once the key is derived.
     fn conclude(&mut self, conclusion: Conclusion, commands: &mut Commands) -> Step<Answer> {
-        let reserved = match std::mem::replace(&mut self.state, State::Recording) {
+        self.speculation = None;
+        let reserved = match std::mem::replace(&mut self.state, State::Idle) {
             State::SigningReserved(reserved) => Some(reserved),
             _ => None,
         };
@@ -333,7 +394,7 @@ fn start_insertion(
     let session_id = &request.call.session_id;
     let Some(reserved) = reserved else {
         commands.push(StoreRequest::insert_record(session_id, record).into());
-        return State::Recording;
+        return State::Recording(record.outcome.clone());
     };
     State::RecordingReserved(
         reserved,

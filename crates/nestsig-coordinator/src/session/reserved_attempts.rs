@@ -80,29 +80,13 @@ pub(crate) struct ReservedAttempts {
 }
 
 impl ReservedAttempts {
-    /// Validates the `reply` to the read of the reservation `nonce_id`, and asks for a slot.
+    /// Asks for a slot to sign with the `record` of `nonce_id`, which [`validate_reservation`] has returned.
     pub(crate) fn start(
         request: Arc<SessionRequest>,
         nonce_id: &str,
-        reply: StoreReply,
+        record: ReservationRecord,
         commands: &mut Commands,
-    ) -> Result<Self, CallError> {
-        // `expired` would say that the session's own ID is never signed.
-        if reply.is_expired() {
-            let message = format!("nonce {nonce_id:?} has no reservation, and its ID has expired");
-            return Err(CallError::new(ErrorCode::NotFound, message));
-        }
-        let caller = &request.origin.caller;
-        let record = authorize_reservation(caller, nonce_id, reply.decode_read()?)?;
-        check_owner(caller, &record.owner, nonce_id)?;
-        let is_match = record.tree_key == request.tree.key_bytes
-            && request.call.selector.channel == Some(record.channel);
-        require_valid(is_match, || {
-            let (channel, tree, key) = (record.channel, &record.tree, hex::encode(record.tree_key));
-            format!(
-                "nonce {nonce_id:?} is reserved for channel {channel} of tree {tree:?} with the key {key}"
-            )
-        })?;
+    ) -> Self {
         let mut attempts = Self {
             latest_attempt: (request.origin.opened_at, Duration::ZERO),
             request,
@@ -119,7 +103,7 @@ impl ReservedAttempts {
         } else {
             attempts.acquire_slot(commands);
         }
-        Ok(attempts)
+        attempts
     }
 
     /// Returns the outcome to record, once it is decided.
@@ -411,6 +395,31 @@ impl ReservedAttempts {
             }
         }))
     }
+}
+
+/// Returns the record in the `reply` to the read of the reservation `nonce_id`, if `request` may sign with it.
+pub(crate) fn validate_reservation(
+    request: &SessionRequest,
+    nonce_id: &str,
+    reply: StoreReply,
+) -> Result<ReservationRecord, CallError> {
+    // `expired` would say that the session's own ID is never signed.
+    if reply.is_expired() {
+        let message = format!("nonce {nonce_id:?} has no reservation, and its ID has expired");
+        return Err(CallError::new(ErrorCode::NotFound, message));
+    }
+    let caller = &request.origin.caller;
+    let record = authorize_reservation(caller, nonce_id, reply.decode_read()?)?;
+    check_owner(caller, &record.owner, nonce_id)?;
+    let is_match = record.tree_key == request.tree.key_bytes
+        && request.call.selector.channel == Some(record.channel);
+    require_valid(is_match, || {
+        let (channel, tree, key) = (record.channel, &record.tree, hex::encode(record.tree_key));
+        format!(
+            "nonce {nonce_id:?} is reserved for channel {channel} of tree {tree:?} with the key {key}"
+        )
+    })?;
+    Ok(record)
 }
 
 fn get_culprit(blame: &Blame) -> Option<&Culprit> {

@@ -24,6 +24,11 @@ impl RetriedInsertion {
         Self { request, failure_count: 0, retry_at: None }
     }
 
+    /// Returns whether `reply` has the inserted record, and no other one.
+    pub(crate) fn is_stored(&self, reply: &StoreReply) -> bool {
+        matches!(&self.request, StoreRequest::Insert(_, value) if reply.get_value() == Some(value))
+    }
+
     /// Returns the store's reply once a write has succeeded.
     pub(crate) fn handle_event(
         &mut self,

@@ -34,3 +34,4 @@ mod stored_facts;
 mod striping;
 mod substitutes;
 mod support;
+mod unchecked_reads;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_records::call::{Call, DEFAULT_TIMEOUT};
-use nestsig_sim::{CallEntry, Capacity, ClusterSpec, Simulation};
+use nestsig_sim::{CallEntry, Capacity, ClusterSpec, Fault, Simulation};
 
 use crate::reservations::{create_reservation_call, reserve_nonce};
 use crate::support::*;
@@ -74,4 +74,47 @@ fn child_whose_refusals_arrive_second_is_not_late() {
     spec.link_delays.insert("ops".into(), Duration::from_millis(100));
     let simulation = &mut start_full_cluster(spec);
     assert_answers(&reserve_at_once(simulation, 600), &QUOTA_REFUSALS, ());
+}
+
+#[test]
+fn flood_at_a_full_quota_shares_few_sealed_reports() {
+    let simulation = &mut start_full_cluster(create_spec());
+    let mut call_count = 0;
+    let calls = simulation.run_load(2000, Duration::from_secs(2), |simulation| {
+        call_count += 1;
+        simulation.submit_call(create_reservation_call(&format!("n{call_count}")), DEFAULT_TIMEOUT);
+    });
+    assert_answers(&simulation.wait_for_calls(calls), &QUOTA_REFUSALS, ());
+    for name in ["ops", "desk"] {
+        let report_count = simulation.read_metric(name, "request_failures_total:quota_exceeded");
+        assert!((1..call_count / 20).contains(&report_count), "{name}: {report_count}");
+    }
+}
+
+#[test]
+fn reservation_after_a_release_shares_no_earlier_refusal() {
+    let mut spec = create_distant_spec(100, false);
+    spec.link_delays.insert("ops".into(), Duration::from_millis(100));
+    let simulation = &mut start_full_cluster(spec);
+    simulation.execute_call(create_reservation_call("refused")).unwrap_err();
+    let probe_index = simulation.submit_to_replica(0, create_reservation_call("probe"));
+    // The refusals of the probe's second and last round are in transit.
+    simulation.run_for(Duration::from_millis(190));
+    simulation.execute_call(Call::ReleaseNonce { nonce_id: "a".into() }).unwrap();
+    assert!(simulation.get_call(probe_index).result.is_none());
+    reserve_nonce(simulation, "n");
+    assert_answers(&simulation.wait_for_calls(probe_index..probe_index + 1), &QUOTA_REFUSALS, ());
+}
+
+#[test]
+fn call_behind_a_stalled_probe_names_the_stalled_child() {
+    let simulation = &mut start_full_cluster(create_spec());
+    simulation.execute_call(create_reservation_call("refused")).unwrap_err();
+    for nonce_id in ["a", "b"] {
+        simulation.execute_call(Call::ReleaseNonce { nonce_id: nonce_id.into() }).unwrap();
+    }
+    simulation.inject_fault("desk", 0, Fault::Pause);
+    simulation.submit_call(create_reservation_call("probe"), 10 * DEFAULT_TIMEOUT);
+    simulation.run_for(Duration::from_millis(50));
+    assert_answers(&reserve_at_once(simulation, 1), &["failed desk:timeout"], ());
 }
