@@ -26,6 +26,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [reservations-at-risk](reservations-at-risk.md) | Showing a loss before it happens, and listing reservations |
 | [quota-reconciliation](quota-reconciliation.md) | Listing what the tree holds, in place of a log of cancellations |
 | [channel-signer](channel-signer.md) | A library that keeps a channel node's rules of order and recovery |
+| [beignet-trial](beignet-trial.md) | That library under a real node, with crashes and restarts |
 | [signer-isolation](signer-isolation.md) | What a secret key must trust |
 | [client-verification](client-verification.md) | Pinned keys, and verifying a coordinator's answers |
 | [api-quotas](api-quotas.md) | What a peer can make the API hold |

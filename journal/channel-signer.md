@@ -42,4 +42,4 @@ The first crash test ran one channel per crash point, and took 114 s of CPU. Now
 It fails with each of six planted bugs: no write after the acceptance, none before a round trip, a revoked signature that stays stored, a session that is not erased,
 an early deletion of the current signature, and a new session for a replayed request. Its restarts first came between runs, and could miss every payment, so they now precede one.
 
-No Lightning implementation has run on the library yet.
+[A later trial](beignet-trial.md) ran a Lightning node on the library.
