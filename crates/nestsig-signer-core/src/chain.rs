@@ -62,7 +62,7 @@ pub struct Extension {
 /// let signature = nestsig_signer_core::ReleasedSignature([0; 32]);
 /// ```
 #[derive(Debug)]
-pub struct ReleasedSignature([u8; 32]);
+pub struct ReleasedSignature(pub(crate) [u8; 32]);
 
 impl ReleasedSignature {
     /// Returns the big-endian scalar.
@@ -81,13 +81,14 @@ struct PendingBatch<T> {
 pub struct Chain<T> {
     incarnation: Incarnation,
     acknowledged_head: Head,
+    acknowledged_count: u64,
     pending: VecDeque<PendingBatch<T>>,
 }
 
 impl<T> Chain<T> {
     pub(crate) fn new(incarnation: Incarnation) -> Self {
         let acknowledged_head = compute_initial_head(&incarnation.token);
-        Self { incarnation, acknowledged_head, pending: VecDeque::new() }
+        Self { incarnation, acknowledged_head, acknowledged_count: 0, pending: VecDeque::new() }
     }
 
     /// The incarnation whose signatures the chain releases.
@@ -104,11 +105,34 @@ impl<T> Chain<T> {
         if batch.incarnation != self.incarnation {
             return Err(batch);
         }
+        Ok(self.push_batch(batch))
+    }
+
+    /// Appends an extension by `digest` that holds no signature.
+    pub(crate) fn append_checkpoint(&mut self, digest: [u8; 32]) -> Extension {
+        let (requests, signatures) = Default::default();
+        self.push_batch(UnreleasedBatch {
+            incarnation: self.incarnation,
+            digest,
+            requests,
+            signatures,
+        })
+    }
+
+    pub(crate) fn count_extensions(&self) -> u64 {
+        self.acknowledged_count + self.pending.len() as u64
+    }
+
+    pub(crate) fn count_acknowledged_extensions(&self) -> u64 {
+        self.acknowledged_count
+    }
+
+    fn push_batch(&mut self, batch: UnreleasedBatch<T>) -> Extension {
         let previous_head = self.pending.back().map_or(self.acknowledged_head, |last| last.head);
         let head = compute_next_head(&previous_head, &batch.digest);
         let extension = Extension { previous_head, batch_digest: batch.digest };
         self.pending.push_back(PendingBatch { batch, extension, head });
-        Ok(extension)
+        extension
     }
 
     /// Passes the signatures up to the witness's `head` to `release`, since a head commits to all
@@ -123,6 +147,7 @@ impl<T> Chain<T> {
         }
         let batch_count = 1 + self.pending.iter().position(|pending| pending.head == *head)?;
         self.acknowledged_head = *head;
+        self.acknowledged_count += batch_count as u64;
         for PendingBatch { batch, .. } in self.pending.drain(..batch_count) {
             for (request, signature) in zip(batch.requests, batch.signatures.iter()) {
                 if let Some(request) = request {

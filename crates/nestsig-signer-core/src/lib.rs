@@ -8,6 +8,8 @@
 //! 3. Only the [`Chain`] of the nonces' own incarnation accepts that batch.
 //! 4. Only a head that the chain computed itself turns it into [`ReleasedSignature`]s. Of two copies
 //!    of the process's memory that sign different batches, the witness gives one such a head.
+//!
+//! The nonces of the [`table`] can be derived again. Their signatures leave only through it, by its own rules.
 
 #![deny(clippy::expect_used, clippy::indexing_slicing, clippy::panic, clippy::unwrap_used)]
 
@@ -17,6 +19,7 @@ mod key;
 mod locked_memory;
 mod nonce;
 mod signing;
+pub mod table;
 #[cfg(test)]
 mod tests;
 
@@ -27,4 +30,6 @@ pub use chain::{
 pub use key::SigningKey;
 pub use locked_memory::MemoryLockError;
 pub use nonce::{DrawnNonces, Nonce, NonceSource};
-pub use signing::{SigningFailure, SigningOutput, SigningRequest, UnreleasedBatch};
+pub use signing::{
+    SigningFailure, SigningOutput, SigningRequest, UnboundSignature, UnreleasedBatch,
+};

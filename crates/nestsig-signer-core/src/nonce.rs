@@ -2,12 +2,16 @@
 
 use std::iter::zip;
 
-use nestsig_curve::{mark_secret, run_and_erase};
+use nestsig_curve::{declassify_value, mark_secret, run_and_erase};
 use nestsig_musig::{Contribution, NonceInput, SecretNonce, generate_nonces};
 
 use crate::hash::hash_parts;
 use crate::locked_memory::{Locked, LockedSlab, MemoryLockError};
+use crate::table::EntryId;
 use crate::{Chain, Incarnation, IncarnationId, SigningKey, Token};
+
+/// `NonceGen`'s `extra_in` for a derived nonce, which must be equal at all replicas.
+pub(crate) const DERIVED_EXTRA_INPUT: [u8; 40] = [0; 40];
 
 /// A secret nonce and its position in the sequence that this process drew.
 pub(crate) struct NumberedSecret {
@@ -27,6 +31,12 @@ impl NumberedSecret {
     }
 }
 
+pub(crate) enum NonceOrigin {
+    Drawn(NumberedSecret),
+    /// The secret exists only during a computation.
+    Derived(Box<EntryId>),
+}
+
 /// A nonce that can sign once, in the incarnation that generated it. Dropping it erases the secret.
 ///
 /// ```compile_fail,E0599
@@ -35,7 +45,7 @@ impl NumberedSecret {
 /// }
 /// ```
 pub struct Nonce {
-    pub(crate) numbered: NumberedSecret,
+    pub(crate) origin: NonceOrigin,
     pub(crate) contribution: Contribution,
     incarnation_id: IncarnationId,
 }
@@ -49,6 +59,14 @@ impl Nonce {
     /// The only incarnation in which the nonce signs.
     pub fn incarnation_id(&self) -> IncarnationId {
         self.incarnation_id
+    }
+
+    /// Returns the entry of the table from which it is derived, if any.
+    pub fn get_entry_id(&self) -> Option<&EntryId> {
+        match &self.origin {
+            NonceOrigin::Drawn(_) => None,
+            NonceOrigin::Derived(entry_id) => Some(entry_id),
+        }
     }
 }
 
@@ -109,6 +127,16 @@ impl NonceSource {
         DrawnNonces { incarnation, secrets }
     }
 
+    /// Returns random bytes that say nothing about any nonce.
+    #[inline(never)]
+    pub(crate) fn draw_public_bytes(&mut self) -> [u8; 32] {
+        run_and_erase(|| {
+            let random_bytes = hash_parts("nestsig/public-output", &[&*self.ratchet_key]);
+            *self.ratchet_key = hash_parts("nestsig/nonce-ratchet", &[&*self.ratchet_key]);
+            declassify_value(random_bytes)
+        })
+    }
+
     // Not inlined, so that every caller runs the code that the taint check covers.
     #[inline(never)]
     fn draw_secret(&mut self) -> Option<NumberedSecret> {
@@ -133,8 +161,32 @@ impl SigningKey {
         let contributions = generate_nonces(&self.0, &inputs);
         let mut nonces = Vec::with_capacity(secrets.len());
         nonces.extend(zip(secrets, contributions).filter_map(|(numbered, contribution)| {
-            Some(Nonce { numbered, contribution: contribution.ok()?, incarnation_id })
+            let origin = NonceOrigin::Drawn(numbered);
+            Some(Nonce { origin, contribution: contribution.ok()?, incarnation_id })
         }));
         nonces
+    }
+
+    /// Computes the nonce of each entry, which is equal at all replicas, or `None` if its scalar is zero.
+    pub fn derive_nonces(&self, entry_ids: &[EntryId]) -> Vec<Option<Nonce>> {
+        // The capacity is exact, so no reallocation leaves a copy of a secret behind.
+        let mut secrets = Vec::with_capacity(entry_ids.len());
+        run_and_erase(|| secrets.extend(entry_ids.iter().map(|id| self.derive_secret(id))));
+        let inputs: Vec<_> = (secrets.iter())
+            .map(|secret_nonce| NonceInput { secret_nonce, extra_in: &DERIVED_EXTRA_INPUT })
+            .collect();
+        let create_nonce = |(entry_id, contribution): (&EntryId, Result<_, _>)| {
+            let origin = NonceOrigin::Derived(Box::new(*entry_id));
+            let incarnation_id = entry_id.incarnation_id;
+            Some(Nonce { origin, contribution: contribution.ok()?, incarnation_id })
+        };
+        zip(entry_ids, generate_nonces(&self.0, &inputs)).map(create_nonce).collect()
+    }
+
+    // Not inlined, for the same reason as `draw_secret`.
+    #[inline(never)]
+    pub(crate) fn derive_secret(&self, entry_id: &EntryId) -> SecretNonce {
+        let parts = [&self.0.to_bytes()[..], &entry_id.nonce_name];
+        SecretNonce::from_random_bytes(&mut hash_parts("nestsig/reserved-nonce", &parts))
     }
 }

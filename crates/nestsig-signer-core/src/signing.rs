@@ -2,11 +2,14 @@
 
 use std::iter::zip;
 
+use nestsig_curve::run_and_erase;
 use nestsig_musig::{Contribution, SignedSessions, SigningInput, sign_sessions};
 use sha2::Digest;
 use zeroize::Zeroizing;
 
-use crate::hash::create_hasher;
+use crate::hash::{create_hasher, hash_parts};
+use crate::nonce::{DERIVED_EXTRA_INPUT, NonceOrigin};
+use crate::table::{Binding, EntryId};
 use crate::{Incarnation, Nonce, SigningKey};
 
 /// What the caller keeps per signing request. It comes back with the request's result.
@@ -49,10 +52,27 @@ impl<T> UnreleasedBatch<T> {
     }
 }
 
+/// A verified partial signature under a derived nonce, which only a [`BindingTable`](crate::table::BindingTable) can release.
+///
+/// ```compile_fail,E0616
+/// fn read_signature(signature: nestsig_signer_core::UnboundSignature<()>) {
+///     let scalar = signature.scalar;
+/// }
+/// ```
+pub struct UnboundSignature<T> {
+    pub(crate) request: T,
+    pub(crate) entry_id: EntryId,
+    pub(crate) binding: Binding,
+    /// Boxed, so that moving it leaves no copy behind.
+    pub(crate) scalar: Box<Zeroizing<[u8; 32]>>,
+}
+
 /// The result of [`SigningKey::sign_batch`].
 pub struct SigningOutput<T> {
-    /// The signed requests, if there are any.
+    /// The requests that drawn nonces have signed, if there are any.
     pub batch: Option<UnreleasedBatch<T>>,
+    /// The requests that derived nonces have signed.
+    pub unbound_signatures: Vec<UnboundSignature<T>>,
     /// The other requests.
     pub failures: Vec<(T, SigningFailure)>,
     /// The number of requests that were signed despite a wrong hint.
@@ -68,11 +88,11 @@ impl SigningKey {
     ) -> SigningOutput<T> {
         let mut failures = Vec::new();
         let mut published = Vec::with_capacity(tasks.len());
-        let mut secrets = Vec::with_capacity(tasks.len());
+        let mut origins = Vec::with_capacity(tasks.len());
         for (request, nonce) in tasks {
             if nonce.incarnation_id() == incarnation.id {
                 published.push((request, nonce.contribution));
-                secrets.push(nonce.numbered);
+                origins.push(nonce.origin);
             } else {
                 failures.push((request, SigningFailure::ForeignNonce));
             }
@@ -85,32 +105,78 @@ impl SigningKey {
             input
         });
         let inputs: Vec<_> = inputs.collect();
-        let secrets = secrets.into_iter().map(|mut numbered| {
-            (numbered.secret.take(), numbered.create_extra_input(&incarnation.token))
+        let secrets = origins.iter_mut().map(|origin| match origin {
+            NonceOrigin::Drawn(numbered) => {
+                (numbered.secret.take(), numbered.create_extra_input(&incarnation.token))
+            }
+            NonceOrigin::Derived(entry_id) => (self.derive_secret(entry_id), DERIVED_EXTRA_INPUT),
         });
-        let Ok(SignedSessions { values, signatures, wrong_hint_count }) =
+        let mut unbound_signatures = Vec::new();
+        let Ok(SignedSessions { values, mut signatures, wrong_hint_count }) =
             sign_sessions(&self.0, &inputs, secrets)
         else {
             let requests = published.into_iter().map(|(request, _)| request);
             failures.extend(requests.map(|request| (request, SigningFailure::SelfVerification)));
-            return SigningOutput { batch: None, failures, wrong_hint_count: 0 };
+            return SigningOutput {
+                batch: None,
+                unbound_signatures,
+                failures,
+                wrong_hint_count: 0,
+            };
         };
 
         let mut hasher = create_hasher("nestsig/witness-batch");
         hasher.update(self.public_key().to_bytes());
         let mut requests = Vec::with_capacity(signatures.len());
-        for ((request, contribution), values) in zip(published, values) {
-            if let Ok(values) = values {
-                hasher.update(contribution.nonce.to_bytes());
-                hasher.update(values.to_bytes());
-                requests.push(Some(request));
-            } else {
+        let mut derived_indexes = Vec::new();
+        for (((request, contribution), origin), values) in zip(zip(published, origins), values) {
+            let Ok(values) = values else {
                 failures.push((request, SigningFailure::InvalidContext));
+                continue;
+            };
+            let (nonce, values) = (contribution.nonce.to_bytes(), values.to_bytes());
+            match origin {
+                NonceOrigin::Drawn(_) => {
+                    hasher.update(nonce);
+                    hasher.update(values);
+                    requests.push(Some(request));
+                }
+                NonceOrigin::Derived(entry_id) => {
+                    derived_indexes.push(requests.len() + unbound_signatures.len());
+                    let binding = hash_parts("nestsig/table-binding", &[&nonce, &values]);
+                    let (entry_id, scalar) = (*entry_id, Box::default());
+                    unbound_signatures.push(UnboundSignature {
+                        request,
+                        entry_id,
+                        binding,
+                        scalar,
+                    });
+                }
             }
+        }
+        if !derived_indexes.is_empty() {
+            move_derived_scalars(&mut signatures, &derived_indexes, &mut unbound_signatures);
         }
         let digest = hasher.finalize().into();
         let batch = UnreleasedBatch { incarnation, digest, requests, signatures };
         let batch = Some(batch).filter(|batch| !batch.requests.is_empty());
-        SigningOutput { batch, failures, wrong_hint_count }
+        SigningOutput { batch, unbound_signatures, failures, wrong_hint_count }
     }
+}
+
+/// Moves the elements of `scalars` at the ascending `indexes` into `signatures`, and keeps the order of the others.
+#[inline(never)]
+fn move_derived_scalars<T>(
+    scalars: &mut Vec<[u8; 32]>,
+    indexes: &[usize],
+    signatures: &mut [UnboundSignature<T>],
+) {
+    let (mut targets, mut all_indexes) = (zip(indexes, signatures).peekable(), 0..);
+    run_and_erase(|| {
+        scalars.retain(|scalar| {
+            let index = all_indexes.next();
+            let target = targets.next_if(|(target_index, _)| Some(**target_index) == index);
+            target.map(|(_, signature)| **signature.scalar = *scalar).is_none()
+        })
+    });
 }

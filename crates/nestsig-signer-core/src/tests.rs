@@ -78,7 +78,10 @@ fn one_corrupted_secret_nonce_discards_its_whole_batch() {
     let mut fixture = Fixture::new();
     for (count, corrupted_index) in [(1, 0), (20, 0), (20, 11), (20, 19)] {
         let mut tasks = fixture.create_tasks(count);
-        *tasks[corrupted_index].1.numbered.secret = SecretNonce::from_random_bytes(&mut [5; 32]);
+        let nonce::NonceOrigin::Drawn(numbered) = &mut tasks[corrupted_index].1.origin else {
+            unreachable!()
+        };
+        *numbered.secret = SecretNonce::from_random_bytes(&mut [5; 32]);
         let output = fixture.key.sign_batch(fixture.chain.incarnation(), tasks);
         assert_eq!(list_failures(output), vec![SigningFailure::SelfVerification; count]);
     }

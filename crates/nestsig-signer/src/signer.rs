@@ -141,6 +141,7 @@ impl SignerHost {
         let config = &self.initial;
         let max_reserved_nonces = get_reserved_quota(config, &enrollments);
         let settings = SignerSettings {
+            replication: None,
             name: config.node.name.as_str().into(),
             enrollments,
             policy: self.convert_policy(&config.policy),

@@ -48,6 +48,7 @@ fn main() -> Result<()> {
         .list_trees()
         .map(|(tree, allow_counterparty)| tree.create_enrollment(allow_counterparty));
     let settings = SignerSettings {
+        replication: None,
         name: "signer".into(),
         enrollments: Enrollments::new(enrollments.into())?,
         policy: Policy { approver_timeout: Some(Duration::from_secs(60)), ..Policy::default() },

@@ -212,6 +212,7 @@ impl Cluster {
             self.spec.approver_signers.contains(name).then(|| Duration::from_millis(500));
         SignerSettings {
             host_id: None,
+            replication: None,
             name: name.into(),
             enrollments: self.create_enrollments(name),
             policy: Policy {

@@ -16,7 +16,7 @@ use nestsig_wire::{
     SignRequest,
 };
 
-use super::listing::LabelEntry;
+use super::listing::{Issuer, LabelEntry};
 use super::quota::Account;
 use super::{ParentItem, Parents, Query, Request, RequestKey};
 use crate::fanout::FetchTarget;
@@ -153,7 +153,7 @@ impl<T> Parents<T> {
         self.quotas.acquire(account);
         // Only the sender of a FetchAndSign is sure to have an entry of its own, and so to forward a cancellation.
         let link = query.signing.is_some().then_some(query.link);
-        let label = label.map(|label| LabelEntry { label, link });
+        let label = label.map(|label| LabelEntry { label, issuer: link.map(Issuer::Link) });
         query.key.1 = self.insert_reserved_nonce(account, reservation_id, label, value);
         if link.is_none_or(|link| !self.links.contains_key(&link)) {
             self.announce_listed_entry(now, account);

@@ -26,11 +26,20 @@ const MAX_PAGE_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 /// The unanswered `List` requests of one link.
 const MAX_PENDING_LIST_COUNT: usize = 1024;
 
+/// What may list a reservation in this node's stead.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Issuer {
+    /// The link on which this replica has issued it.
+    Link(LinkId),
+    /// The index of the replica that has opened its [shared](super::shared) entry.
+    Peer(u8),
+}
+
 /// What a `List` needs to know of a reservation.
 pub(super) struct LabelEntry {
     pub(super) label: Label,
-    /// The link on which it was issued, unless a fetch has rebuilt it.
-    pub(super) link: Option<LinkId>,
+    /// `None` if a fetch or a join has rebuilt it.
+    pub(super) issuer: Option<Issuer>,
 }
 
 /// The parent's index, the attempt ID and a number that distinguishes the nonces of one attempt.
@@ -40,13 +49,13 @@ type LabelKey = (u32, AttemptId, u32);
 pub(super) struct LabelIndex {
     /// Its attempt IDs are big-endian integers, which compare faster than arrays.
     entries: BTreeMap<(u32, [u64; 2], u32), LabelEntry>,
-    /// Of the entries, by their link. No count is 0.
-    counts: BTreeMap<Option<LinkId>, usize>,
+    /// Of the entries, by their issuer. No count is 0.
+    counts: BTreeMap<Option<Issuer>, usize>,
 }
 
 impl LabelIndex {
     pub(super) fn insert(&mut self, key: LabelKey, entry: LabelEntry) {
-        *self.counts.entry(entry.link).or_default() += 1;
+        *self.counts.entry(entry.issuer).or_default() += 1;
         self.entries.insert(convert_key(key), entry);
     }
 
@@ -55,12 +64,12 @@ impl LabelIndex {
     }
 
     pub(super) fn remove(&mut self, key: &LabelKey) {
-        if let Some(LabelEntry { link, .. }) = self.entries.remove(&convert_key(*key))
-            && let Some(count) = self.counts.get_mut(&link)
+        if let Some(LabelEntry { issuer, .. }) = self.entries.remove(&convert_key(*key))
+            && let Some(count) = self.counts.get_mut(&issuer)
         {
             *count -= 1;
             if *count == 0 {
-                self.counts.remove(&link);
+                self.counts.remove(&issuer);
             }
         }
     }
@@ -174,6 +183,13 @@ impl<T> Parents<T> {
         }
     }
 
+    pub(super) fn is_listed_elsewhere(&self, issuer: Option<Issuer>) -> bool {
+        issuer.is_some_and(|issuer| match issuer {
+            Issuer::Link(link) => self.links.contains_key(&link),
+            Issuer::Peer(index) => self.responsive_peers[usize::from(index)],
+        })
+    }
+
     /// Examines at most one page of reservations, even if it then omits them.
     fn create_own_page(&self, parent_index: u32, request: &ListRequest) -> Page {
         let (first_id, last_id) = request.range.clone().into_inner();
@@ -181,16 +197,15 @@ impl<T> Parents<T> {
             ..=convert_key((parent_index, last_id, u32::MAX));
         let mut page = Page::create_empty(&request.range);
         let LabelIndex { entries, counts } = self.reserved.get_labels();
-        let is_omitted = |link: &Option<LinkId>| {
-            request.omits_open_links && link.is_some_and(|link| self.links.contains_key(&link))
-        };
+        let is_omitted =
+            |issuer: &Option<Issuer>| request.omits_open_links && self.is_listed_elsewhere(*issuer);
         if counts.keys().all(is_omitted) {
             return page;
         }
         let entries = entries.range(keys).take(MAX_PAGE_ENTRIES);
         for (index, (&(_, [high, low], _), entry)) in entries.enumerate() {
             let attempt_id = (u128::from(high) << u64::BITS | u128::from(low)).to_be_bytes();
-            if !is_omitted(&entry.link) {
+            if !is_omitted(&entry.issuer) {
                 page.entries.push(PageEntry { attempt_id, label: entry.label.clone() });
             }
             if index + 1 == MAX_PAGE_ENTRIES {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nestsig_wire::reservation_id::{ClientTag, EXEMPTION_FLAG, get_client_tag};
-use nestsig_wire::{KeyBytes, RequestHeader};
+use nestsig_wire::{AttemptId, KeyBytes, RequestHeader};
 
 use crate::enrollment::Enrollments;
 
@@ -50,6 +50,17 @@ pub(super) struct Account {
     pub client_tag: Option<ClientTag>,
     /// Whether the nonce may exceed that limit.
     pub is_exempt: bool,
+}
+
+fn create_reserved_account(
+    parent_index: usize,
+    share_index: Option<u32>,
+    attempt_id: &AttemptId,
+) -> Account {
+    let tag = get_client_tag(attempt_id).map_or(0, ClientTag::get);
+    let (client_tag, is_exempt) =
+        (ClientTag::new(tag & !EXEMPTION_FLAG), tag & EXEMPTION_FLAG != 0);
+    Account { parent_index, is_reserved: true, share_index, client_tag, is_exempt }
 }
 
 /// Nonce counts, indexed by `is_reserved`.
@@ -102,10 +113,7 @@ impl Quotas {
         self.shares.iter_mut().for_each(|share| share.is_enrolled = false);
         for (tree_key, parent_name) in enrollments.iter_reserving_parents() {
             let parent_index = self.register_parent(parent_name);
-            let index = *self.share_indexes.entry((parent_index, *tree_key)).or_insert_with(|| {
-                self.shares.push(TreeShare::default());
-                self.shares.len() as u32 - 1
-            });
+            let index = self.register_share(parent_index, tree_key);
             if !std::mem::replace(&mut self.shares[index as usize].is_enrolled, true) {
                 self.parents[parent_index].tree_count += 1;
             }
@@ -125,13 +133,26 @@ impl Quotas {
             return account;
         }
         let index = self.share_indexes.get(&(account.parent_index, header.tree_key));
-        let tag = get_client_tag(&header.attempt_id).map_or(0, ClientTag::get);
-        Account {
-            share_index: index.copied(),
-            client_tag: ClientTag::new(tag & !EXEMPTION_FLAG),
-            is_exempt: tag & EXEMPTION_FLAG != 0,
-            ..account
-        }
+        create_reserved_account(account.parent_index, index.copied(), &header.attempt_id)
+    }
+
+    /// Returns the account for a reservation that another replica has admitted, perhaps with other enrollments.
+    pub(super) fn create_reserved_account(
+        &mut self,
+        parent_name: &str,
+        tree_key: &KeyBytes,
+        attempt_id: &AttemptId,
+    ) -> Account {
+        let parent_index = self.register_parent(parent_name);
+        let share_index = self.register_share(parent_index, tree_key);
+        create_reserved_account(parent_index, Some(share_index), attempt_id)
+    }
+
+    fn register_share(&mut self, parent_index: usize, tree_key: &KeyBytes) -> u32 {
+        *self.share_indexes.entry((parent_index, *tree_key)).or_insert_with(|| {
+            self.shares.push(TreeShare::default());
+            self.shares.len() as u32 - 1
+        })
     }
 
     pub(super) fn get_parent_name(&self, account: Account) -> &Arc<str> {
@@ -139,10 +160,10 @@ impl Quotas {
     }
 
     /// Returns the index that all links and replicas of the parent `name` share.
-    pub(crate) fn register_parent(&mut self, name: &Arc<str>) -> usize {
-        self.parents.iter().position(|known| known.name == *name).unwrap_or_else(|| {
+    pub(crate) fn register_parent(&mut self, name: &str) -> usize {
+        self.parents.iter().position(|known| *known.name == *name).unwrap_or_else(|| {
             self.parents.push(ParentUsage {
-                name: name.clone(),
+                name: name.into(),
                 held: Usage::default(),
                 tree_count: 0,
                 guaranteed_count: 0,
@@ -168,7 +189,7 @@ impl Quotas {
     pub(super) fn get_available(&self, account: Account) -> usize {
         let Account { parent_index, is_reserved, .. } = account;
         let guarantee = self.get_parent_guarantee(is_reserved);
-        let free = self.get_quota(is_reserved) - self.get_total(is_reserved);
+        let free = self.get_quota(is_reserved).saturating_sub(self.get_total(is_reserved));
         let own_unused = self.count_unused_tree_guarantee(account).unwrap_or_else(|| {
             guarantee.saturating_sub(self.parents[parent_index].held[usize::from(is_reserved)])
         });
@@ -258,7 +279,7 @@ mod tests {
     }
 
     fn create_account(quotas: &mut Quotas, parent_name: &str, client: u16) -> Account {
-        let parent_index = quotas.register_parent(&parent_name.into());
+        let parent_index = quotas.register_parent(parent_name);
         Account {
             parent_index,
             is_reserved: true,

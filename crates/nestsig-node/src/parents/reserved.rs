@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use nestsig_wire::listing::Label;
+use nestsig_signer_core::table::EntryId;
 use nestsig_wire::reservation_id::get_attempt_number;
 use nestsig_wire::{AttemptId, NonceId};
 use slab::Slab;
@@ -22,6 +23,8 @@ pub(super) struct Entry<T> {
     /// `None` while a signer's task has the secret, and once that has signed.
     pub(super) value: Option<T>,
     pub(super) binding: Option<Box<Binding>>,
+    /// In the table of bindings, if the nonce is [shared](super::shared).
+    pub(super) slot: Option<u32>,
 }
 
 /// The values are stored densely outside the indexes, which are up to half empty.
@@ -31,17 +34,39 @@ pub(super) struct ReservedNonces<T> {
     values: Slab<Entry<T>>,
     /// Each key ends with an index of `values`.
     labels: LabelIndex,
+    /// The shared nonces, by slot.
+    pub(super) shared_keys: BTreeMap<u32, (ReservationKey, EntryId)>,
+    /// The entries of the shared nonces that were removed while they were in `shared_keys`.
+    pub(super) ended_entries: Vec<EntryId>,
 }
 
 impl<T> Default for ReservedNonces<T> {
     fn default() -> Self {
-        Self { indexes: Vec::new(), values: Slab::new(), labels: LabelIndex::default() }
+        Self {
+            indexes: Vec::new(),
+            values: Slab::new(),
+            labels: LabelIndex::default(),
+            shared_keys: BTreeMap::new(),
+            ended_entries: Vec::new(),
+        }
     }
 }
 
 impl<T> ReservedNonces<T> {
     pub(super) fn is_empty(&self) -> bool {
         self.values.is_empty()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    /// Makes the nonce `key` the shared one of `entry_id`.
+    pub(super) fn attach_entry(&mut self, key: ReservationKey, entry_id: EntryId) {
+        if let Some(entry) = self.get_mut(&key) {
+            entry.slot = Some(entry_id.slot());
+            self.shared_keys.insert(entry_id.slot(), (key, entry_id));
+        }
     }
 
     pub(super) fn get(&self, (parent_index, nonce_id): &ReservationKey) -> Option<&Entry<T>> {
@@ -82,7 +107,7 @@ impl<T> ReservedNonces<T> {
     ) {
         let parent_index = account.parent_index;
         self.indexes.resize_with(self.indexes.len().max(parent_index + 1), NonceIndex::default);
-        let entry = Entry { account, attempt_id, value: Some(value), binding: None };
+        let entry = Entry { account, attempt_id, value: Some(value), binding: None, slot: None };
         let index = self.values.insert(entry) as u32;
         if let Some(label) = label {
             self.labels.insert((parent_index as u32, attempt_id, index), label);
@@ -97,6 +122,8 @@ impl<T> ReservedNonces<T> {
         let index = self.indexes.get_mut(*parent_index)?.remove(nonce_id)?;
         let entry = self.values.try_remove(index as usize)?;
         self.labels.remove(&(*parent_index as u32, entry.attempt_id, index));
+        let shared = entry.slot.and_then(|slot| self.shared_keys.remove(&slot));
+        self.ended_entries.extend(shared.map(|(_, entry_id)| entry_id));
         Some((entry.account, entry.value))
     }
 
@@ -140,12 +167,13 @@ impl<T> ReservedNonces<T> {
             .position(|index| index.iterate_range(nonce_ids.clone()).next().is_some())
     }
 
-    /// Drops the values that match `predicate`, and returns the account of each.
+    /// Drops the unshared values that match `predicate`, and returns the account of each.
     pub(super) fn remove_if(&mut self, predicate: impl Fn(&T) -> bool) -> Vec<Account> {
         let mut accounts = Vec::new();
         for (parent_index, nonce_index) in self.indexes.iter_mut().enumerate() {
             nonce_index.retain(|index| {
-                let is_match = self.values[index as usize].value.as_ref().is_some_and(&predicate);
+                let Entry { value, slot, .. } = &self.values[index as usize];
+                let is_match = slot.is_none() && value.as_ref().is_some_and(&predicate);
                 if is_match {
                     let entry = self.values.remove(index as usize);
                     self.labels.remove(&(parent_index as u32, entry.attempt_id, index));

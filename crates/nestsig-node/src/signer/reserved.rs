@@ -43,19 +43,28 @@ impl Signer {
         if let Some(incarnation_id) = joined.get_incarnation(&key) {
             return joined.insert_request(key, incarnation_id, request);
         }
-        // A signature would wait for that witness for as long as it stalls.
-        let is_usable = |payload: &mut Payload| match payload {
-            Payload::Nonce(nonce) => self.witnesses.is_responsive(now, nonce.incarnation_id()),
-            Payload::Signature(..) => true,
+        let is_usable = match self.parents.get_reserved_value(&request).and_then(Option::take) {
+            Some(payload) if self.can_sign(now, &payload) => Ok(payload),
+            payload => Err(payload),
         };
-        let value = self.parents.get_reserved_value(&request);
-        let reason = if value.is_some() { Reason::Unavailable } else { Reason::NonceLost };
-        let Some(payload) = value.and_then(|value| value.take_if(is_usable)) else {
-            return self.parents.reject_request(request, reason);
+        let payload = match is_usable {
+            // Only a fetch gives a parent the ID of an entry, so this follows a failed task.
+            Ok(Payload::Entry(entry_id)) => {
+                match self.key.derive_nonces(&[entry_id]).pop().flatten() {
+                    Some(nonce) => Payload::Nonce(nonce),
+                    None => return self.parents.reject_request(request, Reason::NonceLost),
+                }
+            }
+            Ok(payload) => payload,
+            Err(payload) => {
+                let value = self.parents.get_reserved_value(&request).map(|value| *value = payload);
+                let reason = if value.is_some() { Reason::Unavailable } else { Reason::NonceLost };
+                return self.parents.reject_request(request, reason);
+            }
         };
         let task =
             SigningTask::new(request.copy_description(), context, payload.get_incarnation_id());
-        joined.insert_request(key, task.incarnation_id, request);
+        self.replies.joined_requests.insert_request(key, task.incarnation_id, request);
         match payload {
             Payload::Nonce(nonce) => {
                 self.parents.keep_contribution(&task.request, *nonce.contribution());
@@ -64,7 +73,23 @@ impl Signer {
                 self.resume_throttled_tasks(now)
             }
             Payload::Signature(signature, _) => self.finished_tasks.push((task, signature)),
+            Payload::Entry(_) => unreachable!("its nonce is derived above"),
         }
+    }
+
+    /// Returns false if a signature would wait for a witness or the peers, for as long as they stall.
+    fn can_sign(&self, now: Instant, payload: &Payload) -> bool {
+        let is_shared = match payload {
+            Payload::Nonce(nonce) => nonce.get_entry_id().is_some(),
+            Payload::Entry(_) => true,
+            Payload::Signature(..) => return true,
+        };
+        self.witnesses.is_responsive(now, payload.get_incarnation_id())
+            && !(is_shared && self.lacks_peers())
+    }
+
+    fn lacks_peers(&self) -> bool {
+        self.replication.as_ref().is_some_and(|replication| !replication.has_responsive_peer())
     }
 
     /// Ends the requests whose tasks have outlasted them.
@@ -82,11 +107,7 @@ impl Signer {
 
     pub(super) fn handle_query(&mut self, now: Instant, query: Query) {
         let state = match self.parents.get_queried_nonce(&query) {
-            Some(Payload::Nonce(nonce))
-                if !self.witnesses.is_responsive(now, nonce.incarnation_id()) =>
-            {
-                NonceState::Unknown
-            }
+            Some(payload) if !self.can_sign(now, payload) => NonceState::Unknown,
             _ if self.parents.is_cordoned() => NonceState::AtRisk,
             _ => NonceState::Live,
         };
@@ -95,18 +116,18 @@ impl Signer {
 
     pub(super) fn handle_fetch(&mut self, now: Instant, query: Query) {
         let contribution = match self.parents.get_queried_nonce(&query) {
-            Some(Payload::Nonce(nonce))
-                if self.witnesses.is_responsive(now, nonce.incarnation_id()) =>
-            {
-                Some(*nonce.contribution())
-            }
-            Some(Payload::Nonce(_)) => {
+            Some(payload) if !self.can_sign(now, payload) => {
                 return self.parents.reject_query(now, query, Reason::Unavailable);
             }
+            Some(Payload::Nonce(nonce)) => Some(*nonce.contribution()),
+            Some(&Payload::Entry(entry_id)) => return self.queue_fetch(entry_id, query),
             _ => self.parents.get_bound_contribution(&query),
         };
         match contribution {
             Some(contribution) => self.parents.send_fetched_nonce(now, query, &contribution),
+            None if self.may_lack_entries() => {
+                self.parents.reject_query(now, query, Reason::Unavailable)
+            }
             None => self.parents.reject_query(now, query, Reason::NonceLost),
         }
     }
@@ -117,6 +138,7 @@ impl Signer {
             return Some(Rule::Frozen.get_reason());
         }
         let is_blocked = !self.witnesses.is_responsive(now, incarnation_id)
+            || self.lacks_peers()
             || self.replies.probe_audit_log_failure(now);
         is_blocked.then_some(Reason::Unavailable)
     }

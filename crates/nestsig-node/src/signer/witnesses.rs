@@ -11,7 +11,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use nestsig_signer_core::{
-    Incarnation, IncarnationId, NonceSource, ReleasedSignature, Token, UnreleasedBatch,
+    Chain, Extension, Incarnation, IncarnationId, NonceSource, ReleasedSignature, Token,
+    UnreleasedBatch,
 };
 use nestsig_wire::decode_frame;
 use nestsig_wire::machine::{Action, Metric, PeerId};
@@ -27,7 +28,7 @@ use crate::witness::{FreezeId, HostId, RecordStatus, SettingsState};
 
 /// The nonces that can no longer sign.
 pub(super) struct Erasure {
-    incarnation_id: IncarnationId,
+    pub incarnation_id: IncarnationId,
     pub cause: ErasureCause,
     pub was_active: bool,
     pub witness_name: Arc<str>,
@@ -57,6 +58,8 @@ pub(super) struct Witnesses {
     peers: BTreeMap<PeerId, WitnessPeer>,
     peer_count: u32,
     forbidden_host_id: Option<HostId>,
+    /// The first in the configuration, at which a new member of the table of bindings starts.
+    first_address: Option<WitnessAddress>,
     active_id: Option<PeerId>,
     /// Whether the active witness is overdue, so that the others are asked to take over.
     is_probing: bool,
@@ -77,6 +80,7 @@ impl Witnesses {
     ///
     /// A witness with a new address or pin keeps its incarnation, as in any reconnection.
     pub(super) fn configure(&mut self, mut addresses: Vec<WitnessAddress>) {
+        self.first_address = addresses.first().cloned();
         // Witnesses may share a name, so all closer matches are assigned first.
         let predicates: [fn(&WitnessAddress, &WitnessAddress) -> bool; 4] = [
             |old, new| old == new,
@@ -161,6 +165,36 @@ impl Witnesses {
     /// Returns whether the incarnation `id` can sign now.
     pub(super) fn is_responsive(&self, now: Instant, id: IncarnationId) -> bool {
         self.find_holder(id).is_some_and(|peer| peer.is_responsive(now, MIN_STALL_TIMEOUT))
+    }
+
+    /// Returns whether the witness of the incarnation `id` would acknowledge an extension now.
+    pub(super) fn can_extend(&self, now: Instant, id: IncarnationId) -> bool {
+        self.is_responsive(now, id)
+            && self.find_holder(id).is_some_and(|peer| peer.may_extend(&self.freeze))
+    }
+
+    /// Returns the chain of the incarnation `id`, unless it has ended.
+    pub(super) fn get_chain(&self, id: IncarnationId) -> Option<&Chain<SigningTask>> {
+        self.find_holder(id)?.get_chain()
+    }
+
+    pub(super) fn get_first_chain(&self) -> Option<&Chain<SigningTask>> {
+        self.peers
+            .values()
+            .find(|peer| Some(peer.address()) == self.first_address.as_ref())?
+            .get_chain()
+    }
+
+    /// Sends the extension that `append` makes to the chain of the incarnation `id`, and returns whether it has made one.
+    pub(super) fn extend_chain(
+        &mut self,
+        now: Instant,
+        id: IncarnationId,
+        append: impl FnOnce(&mut Chain<SigningTask>) -> Option<Extension>,
+    ) -> bool {
+        (self.peers.values_mut())
+            .find(|peer| peer.get_incarnation().is_some_and(|held| held.id() == id))
+            .is_some_and(|peer| peer.extend_chain(now, &self.freeze, append))
     }
 
     /// Returns whether there is an active incarnation and its witness is connected.
