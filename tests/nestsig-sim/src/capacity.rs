@@ -128,7 +128,10 @@ impl Simulation {
                     cost += capacity.signing_cost;
                 }
             }
-        } else if process.role.is_child() && matches!(socket, Socket::Inbound(_)) {
+        } else if process.role.is_child()
+            && matches!(socket, Socket::Inbound(_))
+            && !socket.is_replica_link()
+        {
             for record in decode_frame(frame.clone()).flatten() {
                 match record {
                     ChildRecord::Nonce { .. } => cost += capacity.nonce_cost,

@@ -10,7 +10,7 @@ use nestsig_node::ChildConfig;
 use nestsig_node::enrollment::{Enrollment, Enrollments};
 use nestsig_node::group::GroupConfig;
 use nestsig_node::parents::ParentLimits;
-use nestsig_node::signer::{Policy, SignerSettings, WitnessAddress};
+use nestsig_node::signer::{Policy, ReplicationSettings, SignerSettings, WitnessAddress};
 use nestsig_wire::report::AuditSecretKey;
 
 use crate::driver::NodeConfig;
@@ -28,6 +28,8 @@ pub struct ClusterSpec {
     pub topology: Topology,
     /// The number of processes of each name that has more than one.
     pub replica_counts: BTreeMap<String, usize>,
+    /// The signers whose three replicas share a table of bindings.
+    pub table_signers: BTreeSet<String>,
     /// The groups that, with all nodes below them, seal findings to an auditor of their own.
     pub self_audited_groups: BTreeSet<String>,
     /// The signers that ask an external approver.
@@ -54,6 +56,7 @@ impl ClusterSpec {
         Self {
             topology: text.parse().expect("the topology is valid"),
             replica_counts: BTreeMap::new(),
+            table_signers: BTreeSet::new(),
             self_audited_groups: BTreeSet::new(),
             approver_signers: BTreeSet::new(),
             approver_delays: BTreeMap::new(),
@@ -75,6 +78,14 @@ impl ClusterSpec {
     /// Runs `count` processes of `name`.
     pub fn with_replicas(mut self, name: &str, count: usize) -> Self {
         self.replica_counts.insert(name.into(), count);
+        self
+    }
+
+    /// Gives every signer three replicas that share a table of bindings, each through a witness of its own.
+    pub fn with_tables(mut self) -> Self {
+        self.table_signers.extend(self.topology.signers.iter().map(Name::to_string));
+        let names = self.table_signers.iter().map(String::as_str).chain([WITNESS]);
+        self.replica_counts.extend(names.map(|name| (name.into(), 3)));
         self
     }
 
@@ -170,12 +181,13 @@ impl Cluster {
         SecretKey::from_bytes(&bytes).expect("a hash is a valid scalar")
     }
 
-    pub(crate) fn create_config(&self, name: &str) -> NodeConfig {
+    pub(crate) fn create_config(&self, name: &str, replica: usize) -> NodeConfig {
         match self.roles[name] {
             Role::Witness => NodeConfig::Witness,
-            Role::Signer => {
-                NodeConfig::Signer(self.create_signer_settings(name), self.derive_secret_key(name))
-            }
+            Role::Signer => NodeConfig::Signer(
+                self.create_signer_settings(name, replica),
+                self.derive_secret_key(name),
+            ),
             Role::Group => NodeConfig::Group(GroupConfig {
                 name: name.into(),
                 children: self.create_child_configs(self.get_children(name)),
@@ -201,8 +213,15 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn create_signer_settings(&self, name: &str) -> SignerSettings {
-        let witnesses = (self.list_addresses(WITNESS).into_iter()).map(|address| WitnessAddress {
+    pub(crate) fn create_signer_settings(&self, name: &str, replica: usize) -> SignerSettings {
+        let mut witness_addresses = self.list_addresses(WITNESS);
+        let replication = self.spec.table_signers.contains(name).then(|| {
+            witness_addresses.rotate_left(replica);
+            let peers = [[1, 2], [0, 2], [0, 1]][replica];
+            let peer_addresses = peers.map(|peer| format_address(name, peer).into());
+            ReplicationSettings { index: replica as u8, peer_addresses }
+        });
+        let witnesses = witness_addresses.into_iter().map(|address| WitnessAddress {
             name: WITNESS.into(),
             address: address.into(),
             pin: [0; 32],
@@ -212,7 +231,7 @@ impl Cluster {
             self.spec.approver_signers.contains(name).then(|| Duration::from_millis(500));
         SignerSettings {
             host_id: None,
-            replication: None,
+            replication,
             name: name.into(),
             enrollments: self.create_enrollments(name),
             policy: Policy {

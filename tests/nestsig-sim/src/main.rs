@@ -24,12 +24,19 @@ struct Arguments {
     /// Runs only the last two phases, which crash the store's witnesses and roll the store back.
     #[arg(long)]
     store_phases: bool,
+    /// Gives every signer three replicas that share their reservations.
+    #[arg(long)]
+    tables: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, trace, store_phases } = Arguments::parse();
-    let options =
-        Options { is_traced: trace, has_only_store_phases: store_phases, ..Options::default() };
+    let Arguments { seed, count, threads, trace, store_phases, tables } = Arguments::parse();
+    let options = Options {
+        is_traced: trace,
+        has_only_store_phases: store_phases,
+        has_tables: tables,
+        ..Options::default()
+    };
     let (summary, failures) = run_seeds(seed..seed.saturating_add(count), threads.get(), options);
     for (name, count) in &summary.counts {
         println!("{count:>10} {name}");

@@ -31,6 +31,8 @@ pub struct Options {
     pub planted_bug: Option<PlantedBug>,
     /// A seeded run skips to the faults of the store's witnesses and copies.
     pub has_only_store_phases: bool,
+    /// In a seeded run, every signer has three replicas with a table of bindings.
+    pub has_tables: bool,
     /// If present, a seeded run has three coordinators on these members, and gives them faults.
     pub start_members: Option<StartMembers>,
 }
@@ -160,7 +162,7 @@ impl Simulation {
             if replicas.contains(&(name.clone(), replica)) {
                 self.deliver_input(
                     id,
-                    Input::Reconfigure(Box::new(self.cluster.create_config(&name))),
+                    Input::Reconfigure(Box::new(self.cluster.create_config(&name, replica))),
                 );
             } else {
                 self.kill_process(id);

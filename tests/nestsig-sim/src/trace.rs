@@ -39,6 +39,7 @@ impl Simulation {
                 };
                 format!("from {}: {records}", process.dialed_addresses[peer])
             }
+            Input::ReplicaFrame(socket, frame) => format!("{} bytes from {socket:?}", frame.len()),
             Input::Submit(index, call, timeout) => {
                 format!("call {index} within {timeout:?}: {}", format_call(call))
             }

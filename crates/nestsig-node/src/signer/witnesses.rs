@@ -173,6 +173,11 @@ impl Witnesses {
             && self.find_holder(id).is_some_and(|peer| peer.may_extend(&self.freeze))
     }
 
+    /// Returns when the incarnation `id` stops being responsive, unless its witness answers.
+    pub(super) fn get_stall_time(&self, id: IncarnationId) -> Option<Instant> {
+        self.find_holder(id)?.get_acknowledgement_deadline(MIN_STALL_TIMEOUT)
+    }
+
     /// Returns the chain of the incarnation `id`, unless it has ended.
     pub(super) fn get_chain(&self, id: IncarnationId) -> Option<&Chain<SigningTask>> {
         self.find_holder(id)?.get_chain()

@@ -40,6 +40,11 @@ impl FaultPeriod {
         self.name == process.name && self.replica == process.replica
     }
 
+    /// Returns whether it has started less than `delay` after the end of `earlier`.
+    pub(super) fn starts_within(&self, earlier: &Self, delay: Duration) -> bool {
+        earlier.ends_at.is_none_or(|ends_at| self.started_at < ends_at + delay)
+    }
+
     pub(super) fn is_fault_of_any(&self, witnesses: &WitnessSet) -> bool {
         self.name == WITNESS && witnesses.contains(&self.replica)
     }

@@ -10,14 +10,16 @@ use nestsig_records::records::{
     Consumption, ConsumptionRecord, ReservationRecord, SessionOutcome, SessionRecord,
 };
 
-use super::history::Period;
+use super::history::{FaultPeriod, Period};
 use super::witnesses::WitnessSet;
 use crate::cluster::Role;
 use crate::process::ProcessId;
-use crate::{COORDINATOR, CallEntry, CallIndex, Fault, Simulation};
+use crate::{COORDINATOR, CallEntry, CallIndex, Fault, Simulation, WITNESS};
 
 /// The shortest timeout of a request to such a holder, less the margins of five levels.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(7);
+/// After its fault has ended, a replica has dialed, registered and copied the table within this time.
+const MAX_REJOIN_DURATION: Duration = Duration::from_secs(1);
 
 impl Simulation {
     pub(super) fn check_reservation_loss(
@@ -30,7 +32,12 @@ impl Simulation {
         let holders = self.list_holders(nonce_id);
         let witnesses =
             holders.iter().flat_map(|id| self.list_issuing_witnesses(*id, nonce_id)).collect();
-        if self.checkers.has_frame_edits || self.has_lost_part(&holders, &witnesses, &lifetime) {
+        let has_lost_part = if holders.iter().all(|id| self.is_replaceable(*id)) {
+            self.has_lost_shared_part(&lifetime)
+        } else {
+            self.has_lost_part(&holders, &witnesses, &lifetime)
+        };
+        if self.checkers.has_frame_edits || has_lost_part {
             return;
         }
         // A release ends a claim whose session has no record.
@@ -186,6 +193,31 @@ impl Simulation {
             }
         };
         is_lost.then_some((nonce_id, lost_at.unwrap_or(self.now)))
+    }
+
+    /// Returns whether the process `id` is a group or a replica with a table of bindings, in a cluster that has such tables.
+    fn is_replaceable(&self, id: ProcessId) -> bool {
+        let (spec, process) = (&self.cluster.spec, &self.processes[id]);
+        !(spec.table_signers.is_empty() || spec.unannounced_nodes.contains(&process.name))
+            && (process.role == Role::Group || spec.table_signers.contains(&process.name))
+    }
+
+    /// Only a second fault before the recovery from the first loses a shared nonce, or a fault that all replicas of a
+    /// signer must take for a rollback, or a parent that ends it.
+    fn has_lost_shared_part(&self, lifetime: &Period) -> bool {
+        let period = lifetime.start().saturating_sub(MAX_REJOIN_DURATION)..=*lifetime.end();
+        let faults = self.checkers.faults.list_faults(&period);
+        let is_sufficient = |period: &&FaultPeriod| match period.fault {
+            Fault::Dishonest(_) => true,
+            Fault::UnreliableLinks => period.name == WITNESS,
+            _ => false,
+        };
+        let is_overlapping = |(index, first): (usize, &&FaultPeriod)| {
+            faults[index + 1..]
+                .iter()
+                .any(|second| second.starts_within(first, MAX_REJOIN_DURATION))
+        };
+        faults.iter().any(is_sufficient) || faults.iter().enumerate().any(is_overlapping)
     }
 
     fn has_lost_part(

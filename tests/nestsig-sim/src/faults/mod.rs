@@ -186,7 +186,7 @@ impl Simulation {
                 faults.is_frozen = true;
                 let policy = Policy { is_frozen: true, ..Policy::default() };
                 let settings =
-                    SignerSettings { policy, ..self.cluster.create_signer_settings(name) };
+                    SignerSettings { policy, ..self.cluster.create_signer_settings(name, replica) };
                 let config = NodeConfig::Signer(settings, self.cluster.derive_secret_key(name));
                 self.deliver_input(id, Input::Reconfigure(Box::new(config)));
             }
@@ -215,7 +215,10 @@ impl Simulation {
             self.dispatch_jobs(id);
         }
         if faults.is_frozen {
-            self.deliver_input(id, Input::Reconfigure(Box::new(self.cluster.create_config(name))));
+            self.deliver_input(
+                id,
+                Input::Reconfigure(Box::new(self.cluster.create_config(name, replica))),
+            );
         }
         for (socket, connection_id) in self.processes[id].connections.clone() {
             if self.network.connections[&connection_id].is_corrupted {

@@ -43,7 +43,8 @@ impl Simulation {
         }
         self.record_copy(id);
         // The snapshot may predate a change of the policy or of the enrollments.
-        self.deliver_input(id, Input::Reconfigure(Box::new(self.cluster.create_config(&name))));
+        let config = self.cluster.create_config(&name, self.processes[id].replica);
+        self.deliver_input(id, Input::Reconfigure(Box::new(config)));
         self.repeat_frames(id, suffix);
     }
 
@@ -121,6 +122,7 @@ impl Simulation {
                     });
                     (Socket::Inbound(link), frame)
                 }
+                Input::ReplicaFrame(socket, frame) => (socket, frame),
                 _ => continue,
             };
             // TLS rejects a recorded frame on any link that was opened after the snapshot.

@@ -35,3 +35,4 @@ mod striping;
 mod substitutes;
 mod support;
 mod unchecked_reads;
+mod tables;

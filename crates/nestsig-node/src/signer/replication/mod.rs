@@ -18,7 +18,7 @@ use nestsig_wire::machine::{Action, Event, Metric};
 use nestsig_wire::report::Reason;
 
 pub use self::links::is_replica_peer;
-use self::links::{PeerRequest, Pong, ReplicaLinks};
+use self::links::{PeerRequest, ReplicaLinks, Status};
 use self::reservations::SharedReservations;
 use super::Signer;
 use super::signing::SigningTask;
@@ -27,6 +27,8 @@ use super::signing::SigningTask;
 const MAX_PENDING_CHECKPOINTS: usize = 4;
 /// No request waits for a closed entry, so it shares a checkpoint with any other change within this time.
 const MAX_CLOSING_DELAY: Duration = Duration::from_millis(20);
+/// The pause between two steps in which the parents' side catches up with a join.
+const READ_INTERVAL: Duration = Duration::from_micros(100);
 /// The least time between two starts of a member. It doubles until one joins, since two processes can outrank each other.
 const MIN_START_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_START_INTERVAL: Duration = Duration::from_secs(2);
@@ -64,14 +66,14 @@ pub(super) struct Replication {
     is_joined: bool,
     has_witness: bool,
     responsive_peers: [bool; REPLICA_COUNT],
-    /// When it last could share a reservation, or else when it started.
-    available_at: Option<Instant>,
+    /// Since when it cannot share a reservation.
+    unavailable_at: Option<Instant>,
     /// No member starts before this time.
     start_at: Option<Instant>,
     start_interval: Duration,
     /// When changes that no request waits for are sent.
     checkpoint_at: Option<Instant>,
-    /// When work that `advance` has left is due.
+    /// The next of all times at which `advance` has work.
     wake_at: Option<Instant>,
     end_counts: BTreeMap<&'static str, u64>,
 }
@@ -92,7 +94,7 @@ impl Replication {
             is_joined: false,
             has_witness: false,
             responsive_peers: [false; _],
-            available_at: None,
+            unavailable_at: None,
             start_at: None,
             start_interval: MIN_START_INTERVAL,
             checkpoint_at: None,
@@ -110,19 +112,17 @@ impl Replication {
         self.is_joined && self.has_witness && self.has_responsive_peer()
     }
 
-    fn create_pong(&self) -> Option<Pong> {
+    fn create_status(&self) -> Option<Status> {
         let (table_id, members) = (self.table.get_table_id()?, *self.table.members());
-        Some(Pong { index: self.index, table_id, members })
+        Some(Status { index: self.index, table_id, members })
     }
 
     pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        let timeouts =
-            [self.links.get_next_timeout(), self.reservations.get_next_timeout(), self.wake_at];
-        timeouts.into_iter().flatten().min()
+        self.reservations.get_next_timeout().into_iter().chain(self.wake_at).min()
     }
 
     /// Consumes `event` if it concerns a link between replicas, and otherwise returns it.
-    fn handle_event(&mut self, now: Instant, event: Event) -> Option<Event> {
+    fn handle_event(&mut self, event: Event) -> Option<Event> {
         match event {
             Event::InboundOpened { link, ref peer_name }
                 if self.links.accept_link(link, peer_name) => {}
@@ -131,9 +131,7 @@ impl Replication {
             }
             Event::InboundFrame { link, frame } if self.links.has_link(link) => {
                 match PeerRequest::decode(frame) {
-                    Some(PeerRequest::Ping) => {
-                        self.links.send_pong(link, self.create_pong().filter(|_| self.has_witness))
-                    }
+                    Some(PeerRequest::Ping) => self.links.send_status(link, true),
                     Some(PeerRequest::Table(bytes)) => {
                         if let Err(error) = self.table.handle_frame(&bytes) {
                             self.links.close_link(link, error.to_string());
@@ -143,15 +141,15 @@ impl Replication {
                 }
             }
             Event::OutboundOpened { peer } if is_replica_peer(peer) => {
-                if let Some(index) = self.links.set_connected(now, peer, true) {
+                if let Some(index) = self.links.set_connected(peer, true) {
                     self.table.restart_transfer(index);
                 }
             }
             Event::OutboundClosed { peer } if is_replica_peer(peer) => {
-                self.links.set_connected(now, peer, false);
+                self.links.set_connected(peer, false);
             }
             Event::OutboundFrame { peer, frame } if is_replica_peer(peer) => {
-                self.links.handle_pong(peer, &frame)
+                self.links.handle_status(peer, &frame)
             }
             event => return Some(event),
         }
@@ -196,7 +194,7 @@ impl Signer {
     /// Consumes `event` if it concerns a link between replicas, and otherwise returns it.
     pub(super) fn handle_replica_event(&mut self, now: Instant, event: Event) -> Option<Event> {
         let Some(replication) = &mut self.replication else { return Some(event) };
-        let other_event = replication.handle_event(now, event);
+        let other_event = replication.handle_event(event);
         if other_event.is_none() {
             self.take_table_outputs(now);
             self.update_table_status(now);
@@ -223,7 +221,6 @@ impl Signer {
     /// Starts a member if there is none, and passes the due checkpoints to its witness.
     pub(super) fn create_checkpoints(&mut self, now: Instant) {
         self.take_table_outputs(now);
-        self.update_table_status(now);
         let Some(replication) = &mut self.replication else { return };
         if replication.table.get_incarnation_id().is_none()
             && replication.start_at <= Some(now)
@@ -233,6 +230,8 @@ impl Signer {
             replication.start_at = Some(now + replication.start_interval);
             replication.start_interval = (2 * replication.start_interval).min(MAX_START_INTERVAL);
         }
+        self.update_table_status(now);
+        let Some(replication) = &mut self.replication else { return };
         while let Some(id) = replication.table.get_incarnation_id()
             && let Some(peers) = replication.plan_checkpoint(now)
             && (self.witnesses)
@@ -240,22 +239,23 @@ impl Signer {
         {
             replication.links.send_pings(now, &peers);
         }
-        replication.links.send_pings(now, &[]);
         self.take_table_outputs(now);
     }
 
     /// Sends the queued frames, and notes when the table needs the next `advance`.
     pub(super) fn flush_replica_links(&mut self, now: Instant, actions: &mut Vec<Action<Self>>) {
-        self.close_ended_entries();
         let Some(replication) = &mut self.replication else { return };
         actions.extend(replication.links.drain_actions());
-        let is_due =
-            replication.plan_checkpoint(now).is_some() || replication.reservations.is_behind;
-        replication.wake_at = match replication.table.get_incarnation_id() {
-            None => replication.start_at.filter(|time| now < *time),
-            Some(_) if is_due => Some(now),
-            Some(_) => replication.checkpoint_at.filter(|time| now < *time),
-        };
+        let times = [
+            replication.links.get_next_timeout(now),
+            replication.checkpoint_at,
+            replication.reservations.is_behind.then(|| now + READ_INTERVAL),
+            match replication.table.get_incarnation_id() {
+                Some(id) => self.witnesses.get_stall_time(id),
+                None => replication.start_at,
+            },
+        ];
+        replication.wake_at = times.into_iter().flatten().filter(|time| now < *time).min();
     }
 
     /// Executes what the table has decided, also on the witness's latest acknowledgement.
@@ -271,7 +271,7 @@ impl Signer {
         {
             match output {
                 TableOutput::Frame { peer, bytes } => {
-                    replication.links.send_table_frame(peer, &bytes)
+                    replication.links.send_table_frame(now, peer, &bytes)
                 }
                 TableOutput::Signed(task, signature) => {
                     self.release_signature(now, task, signature)
@@ -317,12 +317,16 @@ impl Signer {
         let incarnation_id = replication.table.get_incarnation_id();
         replication.has_witness =
             incarnation_id.is_some_and(|id| self.witnesses.can_extend(now, id));
-        replication.responsive_peers = (replication.create_pong())
-            .map_or([false; _], |own| replication.links.find_responsive_peers(now, &own));
+        let status = replication.create_status();
+        replication.links.set_own_status(status.filter(|_| replication.has_witness));
+        replication.responsive_peers =
+            status.map_or([false; _], |own| replication.links.find_responsive_peers(now, &own));
         self.parents.set_responsive_peers(now, replication.responsive_peers);
         self.parents.set_replicated(now, replication.is_available());
-        if replication.is_available() || replication.available_at.is_none() {
-            replication.available_at = Some(now);
+        if replication.is_available() {
+            replication.unavailable_at = None;
+        } else {
+            replication.unavailable_at.get_or_insert(now);
         }
         self.fail_pending_commits(now);
     }

@@ -72,7 +72,10 @@ impl Signer {
             if let Some(closed) = reservations.commits.insert(entry_id.slot(), commit) {
                 self.parents.reject_request(closed.request, Reason::NonceLost);
             }
-        } else if replication.available_at.is_none_or(|time| now < time + LOCAL_RESERVATION_DELAY) {
+        } else if replication
+            .unavailable_at
+            .is_some_and(|time| now < time + LOCAL_RESERVATION_DELAY)
+        {
             self.parents.reject_request(request, Reason::Unavailable)
         } else {
             self.generation.queue_commit(request)
