@@ -29,6 +29,11 @@ impl<T> Parents<T> {
         Some([&header.tree_key[..], &header.attempt_id, &name_length, name, label].concat())
     }
 
+    /// Returns whether the reservation that `request` would create exists.
+    pub(crate) fn has_reservation(&self, request: &Request) -> bool {
+        self.find_reserved_id(request.account, &request.header.attempt_id).is_some()
+    }
+
     /// Answers the commit `request` with the nonce of `entry_id`. If no parent can use it, the entry ends.
     pub(crate) fn issue_shared_nonce(
         &mut self,

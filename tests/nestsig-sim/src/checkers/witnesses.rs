@@ -34,13 +34,17 @@ impl Simulation {
     }
 
     /// Lists the witnesses that were active for the process `id` at any time of `period`. Without an active
-    /// one, a signer depends on all.
+    /// one, a signer depends on all. A table of bindings always depends on the witness with its replica's index.
     fn list_active_witnesses(&self, id: ProcessId, period: &Period) -> WitnessSet {
         let changes = self.checkers.active_witnesses.get(&id).map_or(&[][..], Vec::as_slice);
         let start = changes.partition_point(|(time, _)| time < period.start()).saturating_sub(1);
+        let process = &self.processes[id];
         let all = 0..self.cluster.spec.count_replicas(crate::WITNESS);
         (changes[start..].iter().take_while(|(time, _)| time <= period.end()))
             .flat_map(|(_, witness)| witness.map_or(all.clone(), |index| index..index + 1))
+            .chain(
+                self.cluster.spec.table_signers.contains(&process.name).then_some(process.replica),
+            )
             .collect()
     }
 

@@ -268,7 +268,10 @@ impl Simulation {
     }
 
     fn change_replica_count(&mut self) {
-        let children = self.cluster.roles.iter().filter(|(_, role)| role.is_child());
+        let children = self.cluster.roles.iter().filter(|(name, role)| {
+            // A table has exactly three replicas.
+            role.is_child() && !self.cluster.spec.table_signers.contains(*name)
+        });
         let Some(name) = children.map(|(name, _)| name.clone()).choose(&mut self.rng) else {
             return;
         };

@@ -60,6 +60,10 @@ impl Signer {
         let Some(replication) = &mut self.replication else {
             return self.generation.queue_commit(request);
         };
+        // A fetch could not tell a second entry from the first.
+        if self.parents.has_reservation(&request) {
+            return self.parents.reject_request(request, Reason::NonceLost);
+        }
         let entry_id = (self.parents.describe_reservation(&request))
             .filter(|_| replication.is_available())
             .and_then(|description| replication.table.open_entry(&description));
