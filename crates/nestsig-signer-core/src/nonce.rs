@@ -1,6 +1,7 @@
 //! Round 1: secret nonces and their generation.
 
 use std::iter::zip;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use nestsig_curve::{declassify_value, mark_secret, run_and_erase};
 use nestsig_musig::{Contribution, NonceInput, SecretNonce, generate_nonces};
@@ -82,7 +83,6 @@ pub struct NonceSource {
     /// Replaced by its hash at each draw. A stream cipher's key would reproduce every erased nonce.
     ratchet_key: Locked<[u8; 32]>,
     nonce_count: u64,
-    incarnation_count: u64,
 }
 
 impl NonceSource {
@@ -95,7 +95,7 @@ impl NonceSource {
             Locked::new(hash_parts("nestsig/nonce-seed", &[&seed]))
         })?;
         let slabs = vec![LockedSlab::new(capacity)?];
-        Ok(Self { slabs, ratchet_key, nonce_count: 0, incarnation_count: 0 })
+        Ok(Self { slabs, ratchet_key, nonce_count: 0 })
     }
 
     /// Locks memory for `count` further nonces.
@@ -116,8 +116,10 @@ impl NonceSource {
 
     /// Starts an incarnation with the `token` from a witness, and returns its only chain.
     pub fn start_incarnation<T>(&mut self, token: Token) -> Chain<T> {
-        self.incarnation_count += 1;
-        Chain::new(Incarnation { id: IncarnationId(self.incarnation_count), token })
+        // Shared by all sources, so that no other chain can pass for this one.
+        static INCARNATION_COUNT: AtomicU64 = AtomicU64::new(0);
+        let id = IncarnationId(INCARNATION_COUNT.fetch_add(1, Ordering::Relaxed));
+        Chain::new(Incarnation { id, token })
     }
 
     /// Draws `count` secret nonces, or fewer if `capacity` nonces exist.

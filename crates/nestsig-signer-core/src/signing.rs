@@ -3,7 +3,7 @@
 use std::iter::zip;
 
 use nestsig_curve::run_and_erase;
-use nestsig_musig::{Contribution, SignedSessions, SigningInput, sign_sessions};
+use nestsig_musig::{Contribution, PublicKey, SignedSessions, SigningInput, sign_sessions};
 use sha2::Digest;
 use zeroize::Zeroizing;
 
@@ -61,6 +61,8 @@ impl<T> UnreleasedBatch<T> {
 /// ```
 pub struct UnboundSignature<T> {
     pub(crate) request: T,
+    /// Whoever has another key can forge the frames of that key's table.
+    pub(crate) public_key: PublicKey,
     pub(crate) entry_id: EntryId,
     pub(crate) binding: Binding,
     /// Boxed, so that moving it leaves no copy behind.
@@ -146,6 +148,7 @@ impl SigningKey {
                     let binding = hash_parts("nestsig/table-binding", &[&nonce, &values]);
                     let (entry_id, scalar) = (*entry_id, Box::default());
                     unbound_signatures.push(UnboundSignature {
+                        public_key: self.public_key(),
                         request,
                         entry_id,
                         binding,

@@ -221,7 +221,8 @@ impl<T> BindingTable<T> {
 
     /// Binds the nonce of `signature` to its session values. Its request comes back in a [`TableOutput`].
     pub fn bind_signature(&mut self, signature: UnboundSignature<T>) {
-        let result = match &mut self.member {
+        let is_own = signature.public_key == self.key.public_key();
+        let result = match self.member.as_mut().filter(|_| is_own) {
             Some(member) => member.bind_signature(signature),
             None => Err((signature.request, BindingFailure::Unavailable)),
         };
