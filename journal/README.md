@@ -24,6 +24,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [fetch](fetch.md) | Groups rebuild their part of a reservation |
 | [substitutes](substitutes.md) | Hedges of sessions with a reserved nonce |
 | [reservations-at-risk](reservations-at-risk.md) | Showing a loss before it happens, and listing reservations |
+| [replicated-nonces](replicated-nonces.md) | A table of bindings, with which any of three replicas signs a reservation |
 | [quota-reconciliation](quota-reconciliation.md) | Listing what the tree holds, in place of a log of cancellations |
 | [channel-signer](channel-signer.md) | A library that keeps a channel node's rules of order and recovery |
 | [beignet-trial](beignet-trial.md) | That library under a real node, with crashes and restarts |
