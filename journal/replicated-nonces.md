@@ -67,3 +67,4 @@ A replica that loses its witness refuses reservations for 1 s before it issues l
 
 - The first version pinged each peer every 100 ms. The simulator requires an idle cluster to do nothing, so status is now pushed, and pings only accompany frames.
 - Seed 118 with `--tables`: a restored replica got a reservation request again, opened a second entry under the same attempt ID, and a fetch returned the wrong one. It now refuses.
+- Seeds 274 and 379: in a cluster's first milliseconds all three replicas refused a reservation, since none had joined. It now waits unless a peer says that it has the table.

@@ -203,6 +203,11 @@ impl ReplicaLinks {
         flags
     }
 
+    /// Returns whether a peer has last said that it has a table and its witness.
+    pub(super) fn has_serving_peer(&self) -> bool {
+        self.peers.iter().any(|peer| peer.status.is_some())
+    }
+
     /// Iterates over the peers whose links can take another part of a transfer.
     pub(super) fn iter_uncongested_peers(&self) -> impl Iterator<Item = u8> {
         (self.peers.iter())

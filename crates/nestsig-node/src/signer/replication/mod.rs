@@ -117,10 +117,6 @@ impl Replication {
         Some(Status { index: self.index, table_id, members })
     }
 
-    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.reservations.get_next_timeout().into_iter().chain(self.wake_at).min()
-    }
-
     /// Consumes `event` if it concerns a link between replicas, and otherwise returns it.
     fn handle_event(&mut self, event: Event) -> Option<Event> {
         match event {
@@ -231,6 +227,7 @@ impl Signer {
             replication.start_interval = (2 * replication.start_interval).min(MAX_START_INTERVAL);
         }
         self.update_table_status(now);
+        self.resume_early_commits(now);
         let Some(replication) = &mut self.replication else { return };
         while let Some(id) = replication.table.get_incarnation_id()
             && let Some(peers) = replication.plan_checkpoint(now)

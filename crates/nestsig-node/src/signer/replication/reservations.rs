@@ -12,6 +12,7 @@ use nestsig_wire::machine::{Action, start_batch_jobs};
 use nestsig_wire::report::Reason;
 use nestsig_wire::timers::Timers;
 
+use super::Replication;
 use crate::parents::{Query, Request};
 use crate::signer::Signer;
 use crate::signer::signing::Payload;
@@ -38,15 +39,26 @@ pub(super) struct SharedReservations {
     commits: BTreeMap<u32, PendingCommit>,
     commit_deadlines: Timers<u32>,
     derivations: Vec<Derivation>,
+    /// The commit requests that wait for the table, which no replica seems to have yet.
+    early_commits: Vec<Request>,
     /// Whether the parents' side may lack an entry of the table.
     pub(super) is_behind: bool,
 }
 
-impl SharedReservations {
-    pub(super) fn get_next_timeout(&self) -> Option<Instant> {
-        self.commit_deadlines.get_next_timeout()
+impl Replication {
+    /// Returns from when a replica whose table is unavailable issues local reservations.
+    fn get_local_issue_time(&self) -> Option<Instant> {
+        Some(self.unavailable_at? + LOCAL_RESERVATION_DELAY)
     }
 
+    pub(in crate::signer) fn get_next_timeout(&self) -> Option<Instant> {
+        let SharedReservations { commit_deadlines, early_commits, .. } = &self.reservations;
+        let issue_time = self.get_local_issue_time().filter(|_| !early_commits.is_empty());
+        [commit_deadlines.get_next_timeout(), issue_time, self.wake_at].into_iter().flatten().min()
+    }
+}
+
+impl SharedReservations {
     fn remove_commit(&mut self, slot: u32) -> Option<PendingCommit> {
         let commit = self.commits.remove(&slot)?;
         self.commit_deadlines.remove(commit.request.deadline, slot);
@@ -76,13 +88,23 @@ impl Signer {
             if let Some(closed) = reservations.commits.insert(entry_id.slot(), commit) {
                 self.parents.reject_request(closed.request, Reason::NonceLost);
             }
-        } else if replication
-            .unavailable_at
-            .is_some_and(|time| now < time + LOCAL_RESERVATION_DELAY)
-        {
+        } else if replication.get_local_issue_time().is_none_or(|time| time <= now) {
+            self.generation.queue_commit(request)
+        } else if replication.links.has_serving_peer() {
             self.parents.reject_request(request, Reason::Unavailable)
         } else {
-            self.generation.queue_commit(request)
+            replication.reservations.early_commits.push(request)
+        }
+    }
+
+    /// Starts the reservations that have waited for the table, once it is available or they have waited enough.
+    pub(super) fn resume_early_commits(&mut self, now: Instant) {
+        if let Some(replication) = &mut self.replication
+            && replication.get_local_issue_time().is_none_or(|time| time <= now)
+        {
+            for request in std::mem::take(&mut replication.reservations.early_commits) {
+                self.start_reservation(now, request);
+            }
         }
     }
 
