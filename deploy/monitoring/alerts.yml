@@ -110,6 +110,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} reports {{ $value | humanize }} lost reservations"
+      - alert: NestsigReservationRedundancyLost
+        expr: nestsig_signer_table_members < 3
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} on {{ $labels.instance }} sees its reservations at {{ $value }} of 3 replicas"
       - alert: NestsigReplicaStillCordoned
         expr: nestsig_cordoned == 1
         for: 6h

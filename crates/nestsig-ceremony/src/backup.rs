@@ -233,6 +233,7 @@ impl NodeDirectory {
                 }
                 Ok(())
             })?;
+            warnings.extend(directory.restore_replication(options)?);
             // A key must be restored even if its configuration breaks a rule that is newer than the backup.
             let config: SignerConfig = files::read_toml(&config_path)?;
             if let Err(error) = config.validate() {

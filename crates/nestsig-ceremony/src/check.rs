@@ -32,6 +32,8 @@ pub struct CheckReport {
     pub coordinator: Option<CoordinatorConfig>,
     /// If it is a signer's, its enrolled trees.
     pub trees: Vec<EnrolledTree>,
+    /// The configuration if it is a signer's, which the caller compares with those of its replicas.
+    pub signer: Option<SignerConfig>,
 }
 
 /// Validates a role's configuration, a topology or a cluster file.
@@ -41,11 +43,8 @@ pub fn check_file(path: &Path) -> Result<CheckReport> {
         let pins = ClusterFile::load(path)?.trees.unwrap_or_default();
         pins.validate().with_context(|| path.display().to_string())?;
         warnings.extend(checklist::review_pins(&pins));
-        return Ok(CheckReport {
-            summary: "client credentials".into(),
-            warnings,
-            ..CheckReport::default()
-        });
+        let summary = "client credentials".into();
+        return Ok(CheckReport { summary, warnings, ..CheckReport::default() });
     }
     let (kind, mut report) = (FileKind::detect(path)?, CheckReport::default());
     report.summary = summarize_file(path, kind, &mut report)?;
@@ -79,11 +78,13 @@ fn check_tls_files(config_path: &Path, settings: &TlsSettings) -> Result<Vec<Str
 fn summarize_file(path: &Path, kind: FileKind, report: &mut CheckReport) -> Result<String> {
     match kind {
         FileKind::Signer => {
-            let config = SignerConfig::load(path)?;
+            let config = &*report.signer.insert(SignerConfig::load(path)?);
             load_credentials(&config.node, &config.tls)?;
             config.audit_log.iter().try_for_each(audit_log::check_path)?;
-            report.warnings = checklist::review_signer(path, &config);
-            report.trees = checklist::list_trees(&config, read_enrollments(&config.enrollments)?);
+            let entries = read_enrollments(&config.enrollments)?;
+            let allows_counterparty = entries.iter().any(|entry| entry.allow_counterparty);
+            report.warnings = checklist::review_signer(path, config, allows_counterparty);
+            report.trees = checklist::list_trees(config, entries);
             let enrolled_trees = BTreeSet::from_iter(report.trees.iter().map(|tree| &tree.name));
             for tree in
                 config.policy.trees.iter().flatten().filter(|tree| !enrolled_trees.contains(*tree))
@@ -95,7 +96,9 @@ fn summarize_file(path: &Path, kind: FileKind, report: &mut CheckReport) -> Resu
                 read_public_key(&config.key)?,
                 &config.parents,
             )?;
-            Ok(format!("signer `{}`, {enrollments}", config.node.name))
+            let index = config.replication.as_ref().map(|table| table.index);
+            let index = index.map(|index| format!(", replication.index {index}"));
+            Ok(format!("signer `{}`, {enrollments}{}", config.node.name, index.unwrap_or_default()))
         }
         FileKind::Group => {
             let config = GroupConfig::load(path)?;

@@ -19,7 +19,11 @@ fn list_unmet_items<const N: usize>(items: [(bool, &str); N]) -> Vec<String> {
     unmet.map(|(_, text)| format!("checklist: {text}")).collect()
 }
 
-pub(crate) fn review_signer(path: &Path, config: &SignerConfig) -> Vec<String> {
+pub(crate) fn review_signer(
+    path: &Path,
+    config: &SignerConfig,
+    allows_counterparty: bool,
+) -> Vec<String> {
     let directory = files::get_parent_directory(path);
     let descriptor = files::read_toml::<Descriptor>(&directory.join(file_names::DESCRIPTOR));
     let own_addresses = descriptor.map(|descriptor| descriptor.addresses).unwrap_or_default();
@@ -43,6 +47,11 @@ pub(crate) fn review_signer(path: &Path, config: &SignerConfig) -> Vec<String> {
         (
             config.node.test_cluster,
             "node.test_cluster accepts a witness on the signer's host, where one restore can leak the key",
+        ),
+        (
+            config.replication.is_none()
+                && config.nonces.get_reserved_quota(allows_counterparty) > 0,
+            "there is no [replication], so a restart of this signer or its witness loses its reservations",
         ),
         (config.audit_log.is_none(), "there is no audit_log"),
         (

@@ -58,6 +58,7 @@ pub fn build_signer_config(
         audit_log: None,
         cordoned: false,
         nonces: Default::default(),
+        replication: None,
         witnesses: witnesses.iter().map(WitnessDescriptor::to_peer).collect(),
     }
 }

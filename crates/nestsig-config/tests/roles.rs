@@ -74,6 +74,29 @@ fn signer_errors_name_their_cause() {
 }
 
 #[test]
+fn replication_errors_name_their_cause() {
+    let block = MANUAL.split_once("### Replication").and_then(|(_, text)| text.split("```").nth(1));
+    let example = read_example("Signer") + block.unwrap().strip_prefix("toml").unwrap();
+    let replication = load_text(&example, SignerConfig::load).unwrap().replication.unwrap();
+    let peers = Vec::from_iter(replication.iter_peers().map(|peer| peer.address.as_str()));
+    assert_eq!(peers, ["alice-2.example.com:7101", "alice-3.example.com:7101"]);
+    for (original, replacement, expected) in [
+        ("index = 0", "index = 3", "replication.index: expected 0, 1 or 2, got 3"),
+        ("index = 0", "index = 1", "expected `alice-witness-2` first"),
+        ("index = 0", "", "missing field `index`"),
+        ("  { address = \"alice-3", "# ", "replication.replicas: expected 3 entries, got 2"),
+        ("alice-witness-3", "alice-witness-2", "`alice-witness-2` appears twice"),
+        ("alice-3.example", "alice-2.example", "`alice-2.example.com:7101` appears twice"),
+        ("alice-3.example.com:7101", "witness.example.com:7100", "7100` appears twice"),
+        ("alice-3.example.com", "127.0.0.1", "127.0.0.1:7101 as another replica"),
+    ] {
+        let text = example.replacen(original, replacement, 1);
+        let actual = load_text(&text, SignerConfig::load).expect_err(expected).to_string();
+        assert!(actual.contains(expected), "expected {expected:?} in {actual:?}");
+    }
+}
+
+#[test]
 fn coordinator_errors_name_their_cause() {
     assert_errors(
         "Coordinator",

@@ -30,7 +30,7 @@ pub trait NodeHost: Send + Sync + 'static {
     type Config: RoleConfig;
 
     /// Returns the peers that a node with `config` accepts.
-    fn build_access_policy(config: &Self::Config) -> AccessPolicy;
+    fn build_access_policy(&self, config: &Self::Config) -> AccessPolicy;
 
     /// Reads the files that a valid `config` names, and returns the change that applies it.
     fn prepare_change(
@@ -122,7 +122,7 @@ impl<H: NodeHost> RunningNode<H> {
     }
 
     async fn set_config(&mut self, config: H::Config) {
-        self.handle.set_access_policy(H::build_access_policy(&config)).await;
+        self.handle.set_access_policy(self.host.build_access_policy(&config)).await;
         self.config = config;
     }
 }

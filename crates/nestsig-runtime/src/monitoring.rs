@@ -103,10 +103,11 @@ impl<M: StateMachine> Monitor<M> {
     }
 
     async fn get_readiness(State(monitor): State<Arc<Self>>) -> Result<&'static str, Unavailable> {
-        let mut states = monitor.query_nodes(|driver| driver.is_ready()).await?;
-        states.extend(monitor.dependencies.iter().map(|part| (part.get_name(), part.is_ready())));
-        let names: Vec<_> =
-            states.into_iter().filter_map(|(name, is_ready)| (!is_ready).then_some(name)).collect();
+        let nodes = monitor.query_nodes(|driver| driver.describe_unreadiness()).await?;
+        let mut names =
+            Vec::from_iter(nodes.into_iter().filter_map(|(_, description)| description));
+        let parts = monitor.dependencies.iter().filter(|part| !part.is_ready());
+        names.extend(parts.map(|part| part.get_name().into()));
         if names.is_empty() {
             return Ok("ready\n");
         }

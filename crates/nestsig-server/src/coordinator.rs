@@ -256,7 +256,7 @@ impl NodeHost for CoordinatorHost {
     type Machine = Coordinator;
     type Config = CoordinatorConfig;
 
-    fn build_access_policy(_: &CoordinatorConfig) -> AccessPolicy {
+    fn build_access_policy(&self, _: &CoordinatorConfig) -> AccessPolicy {
         AccessPolicy::default()
     }
 

@@ -63,7 +63,7 @@ fn start_group(
     let options = NodeOptions {
         credentials: load_credentials(&initial.node, &initial.tls)?,
         listen: Some(initial.listen),
-        access_policy: GroupHost::build_access_policy(&initial),
+        access_policy: build_group_policy(&initial),
         workers: workers.clone(),
     };
     nestsig_host::persist_revocations(&options.credentials, &config_path);
@@ -86,6 +86,10 @@ fn start_group(
     Ok(RunningNode::new(handle, host, config_path, initial))
 }
 
+fn build_group_policy(config: &GroupConfig) -> AccessPolicy {
+    AccessPolicy { owner: OwnerIdentity::Key, ..build_access_policy(&config.parents) }
+}
+
 /// What a running group has outside its state machine.
 struct GroupHost {
     initial: GroupConfig,
@@ -97,8 +101,8 @@ impl NodeHost for GroupHost {
     type Machine = Group;
     type Config = GroupConfig;
 
-    fn build_access_policy(config: &GroupConfig) -> AccessPolicy {
-        AccessPolicy { owner: OwnerIdentity::Key, ..build_access_policy(&config.parents) }
+    fn build_access_policy(&self, config: &GroupConfig) -> AccessPolicy {
+        build_group_policy(config)
     }
 
     fn prepare_change(self: Arc<Self>, config: GroupConfig) -> Result<MachineChange<Group>> {

@@ -7,8 +7,10 @@ mod checkpoint_saver;
 mod key;
 mod owner;
 mod record_file;
+mod replication;
 mod self_test;
 mod signer;
+mod table_report;
 mod version_file;
 mod witness;
 mod witness_router;
@@ -30,7 +32,8 @@ pub enum Command {
     /// Let frozen or outdated replicas on this machine sign again, with their current settings.
     Unfreeze(owner::LocalArguments),
     /// Stop replicas of signers and groups from issuing reserved nonces, even after a restart.
-    Cordon(owner::LocalArguments),
+    /// With [replication], it succeeds only once the other two replicas hold the reservations.
+    Cordon(owner::CordonArguments),
     /// Let cordoned replicas issue reserved nonces again.
     Uncordon(owner::LocalArguments),
     /// Decrypt the key for the signer that started this process.
@@ -47,9 +50,7 @@ impl Command {
             Self::Unfreeze(arguments) => {
                 owner::change_local_replicas(arguments, OwnerRequest::Unfreeze)
             }
-            Self::Cordon(arguments) => {
-                owner::change_local_replicas(arguments, OwnerRequest::Cordon)
-            }
+            Self::Cordon(arguments) => owner::cordon_replicas(arguments),
             Self::Uncordon(arguments) => {
                 owner::change_local_replicas(arguments, OwnerRequest::Uncordon)
             }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::{Stream, StreamExt, stream};
 use nestsig_config::{Address, ConfigFields, NodeConfig, files};
@@ -16,12 +17,18 @@ use nestsig_node::witness::RecordStatus;
 use nestsig_proto::v1::Frame;
 use nestsig_proto::v1::link_client::LinkClient;
 use nestsig_tls::{Target, create_channel, create_endpoint, remove_status_details};
+use tokio::time::Instant;
 use tonic::Streaming;
+
+use crate::table_report::{TABLE_QUERY, TableReport};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a command waits for the witnesses of a replica that has already applied its request.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 const RECORD_QUERY_INTERVAL: Duration = Duration::from_millis(10);
+const TABLE_QUERY_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that takes longer to describe its table does not count as a member.
+const TABLE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Asks a signer which witnesses have not saved its freeze.
 const FREEZE_QUERY: &str = "list-witnesses";
 /// Asks a signer which witnesses have not saved that it may sign.
@@ -80,6 +87,16 @@ pub struct LocalArguments {
     /// The configurations of replicas on this machine.
     #[arg(long = "config", value_name = "FILE", required = true, num_args = 1..)]
     config_paths: Vec<PathBuf>,
+}
+
+/// The arguments of `cordon`.
+#[derive(clap::Args)]
+pub struct CordonArguments {
+    #[command(flatten)]
+    replicas: LocalArguments,
+    /// How long to wait for the other two replicas of a signer with [replication].
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    timeout_s: u32,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -143,6 +160,24 @@ pub(crate) async fn change_local_replicas(
     arguments: LocalArguments,
     request: OwnerRequest,
 ) -> Result<()> {
+    apply_requests(arguments, request).await.map(drop)
+}
+
+/// Each replica is cordoned before its peers are asked, so of two concurrent commands at most one succeeds.
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn cordon_replicas(arguments: CordonArguments) -> Result<()> {
+    let replicas = apply_requests(arguments.replicas, OwnerRequest::Cordon).await?;
+    let deadline = Instant::now() + Duration::from_secs(arguments.timeout_s.into());
+    let results = join_all(replicas.iter().map(|replica| replica.wait_for_peers(deadline))).await;
+    ensure!(
+        !results.contains(&false),
+        "the cordon applies, but do not stop the replica or its first witness: that can lose every \
+         reservation of the signer. Repeat the command once the other two replicas are ready and uncordoned"
+    );
+    Ok(())
+}
+
+async fn apply_requests(arguments: LocalArguments, request: OwnerRequest) -> Result<Vec<Replica>> {
     let replicas = arguments.config_paths.iter().map(|path| Replica::read(path, request));
     let replicas = replicas.collect::<Result<Vec<_>>>()?;
     let results = join_all(replicas.iter().map(Replica::apply_locally)).await;
@@ -152,7 +187,7 @@ pub(crate) async fn change_local_replicas(
         !results.contains(&Confirmation::Replica),
         "a witness may still have the freeze, and freeze its replicas again: repeat the command once it answers"
     );
-    Ok(())
+    Ok(replicas)
 }
 
 /// A request for the replica of one configuration, which may be invalid in unrelated settings.
@@ -274,12 +309,64 @@ impl Replica {
         names
     }
 
+    /// Returns whether this replica may stop without the loss of a table, and prints why.
+    async fn wait_for_peers(&self, deadline: Instant) -> bool {
+        let Some(address) = self.get_address() else { return false };
+        loop {
+            let obstacles = match self.query_table(&address).await {
+                Ok(None) => return true,
+                Ok(Some(report)) => self.check_peers(&address, &report).await,
+                Err(error) => vec![error],
+            };
+            if obstacles.is_empty() || Instant::now() >= deadline {
+                obstacles.iter().for_each(|obstacle| eprintln!("{address}: {obstacle}"));
+                return obstacles.is_empty();
+            }
+            tokio::time::sleep(TABLE_QUERY_INTERVAL).await;
+        }
+    }
+
+    /// Returns the obstacles to stopping the replica at `address`. Without any, prints what a stop loses.
+    async fn check_peers(&self, address: &str, report: &TableReport) -> Vec<String> {
+        let [first, second] = report.peer_addresses.each_ref().map(async |peer_address| {
+            self.query_table(peer_address).await?.ok_or("runs without [replication]".into())
+        });
+        let obstacles = report.list_obstacles(&join(first, second).await.into());
+        if obstacles.is_empty() {
+            let state = if report.is_joined {
+                "the other two replicas hold the table"
+            } else {
+                "holds no table"
+            };
+            _ = writeln!(std::io::stdout(), "{address}: {state}");
+            if let count @ 1.. = report.local_reservation_count {
+                eprintln!("{address}: a stop loses {count} reservations that are not in the table");
+            }
+        }
+        obstacles
+    }
+
+    /// Returns `None` for a node that has no table.
+    async fn query_table(&self, address: &str) -> Result<Option<TableReport>, String> {
+        let query =
+            tokio::time::timeout(TABLE_QUERY_TIMEOUT, self.receive_reply(address, TABLE_QUERY));
+        match query.await {
+            Ok(Ok(reply)) => Ok(serde_json::from_slice(&reply).ok()),
+            Ok(Err(error)) => Err(format!("does not answer: {}", error.root_cause())),
+            Err(_) => Err(format!("does not answer within {TABLE_QUERY_TIMEOUT:?}")),
+        }
+    }
+
     async fn exchange_frames(&self, address: &str) -> Result<()> {
         let request = self.request.as_str();
-        let mut replies = self.open_link(address, request, stream::pending()).await?;
-        let reply = replies.message().await?.context("the link closed without a reply")?.records;
+        let reply = self.receive_reply(address, request).await?;
         ensure!(reply == request, "{}", reply.escape_ascii());
         Ok(())
+    }
+
+    async fn receive_reply(&self, address: &str, request: &'static str) -> Result<Bytes> {
+        let mut replies = self.open_link(address, request, stream::pending()).await?;
+        Ok(replies.message().await?.context("the link closed without a reply")?.records)
     }
 
     /// Sends `request` at once, and again for each item of `repeats`.

@@ -36,6 +36,8 @@ use crate::approver::Approver;
 use crate::audit::AuditLine;
 use crate::key::load_key;
 use crate::owner::answer_record_query;
+use crate::replication::Replication;
+use crate::table_report::TABLE_QUERY;
 use crate::version_file::VersionFile;
 
 /// The word in the file `frozen` of a replica that stops only itself.
@@ -61,6 +63,7 @@ struct SignerHost {
     audit_log: Option<Arc<AuditLog>>,
     freeze_file: MarkerFile,
     cordon: Cordon,
+    replication: Replication,
 }
 
 async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
@@ -80,6 +83,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         audit_log: config.audit_log.as_ref().map(AuditLog::open).transpose()?,
         freeze_file: OwnerRequest::Freeze.get_marker(&config_path),
         cordon: Cordon::new(&config_path, config.cordoned),
+        replication: Replication::new(&config),
         key_files: [&config.key.file, config.key.protection.get_path()].map(FixedFile::new),
         config_digest: hash_permissions(&config).into(),
         // On an overlay file system, this first write changes what `describe_replica` returns.
@@ -91,7 +95,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let options = NodeOptions {
         credentials,
         listen: Some(host.initial.listen),
-        access_policy: SignerHost::build_access_policy(&host.initial),
+        access_policy: host.build_access_policy(&host.initial),
         workers,
     };
     let thread = IoThread::start()?;
@@ -102,6 +106,10 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         effect_host.start_effect(effect, handle);
     })?;
     handle.serve_owner(move |signer, now, frame| {
+        if frame == TABLE_QUERY.as_bytes() {
+            let report = owner_host.replication.create_report(signer, owner_host.cordon.is_set());
+            return Err(serde_json::json!(report).to_string());
+        }
         answer_record_query(signer, frame).unwrap_or_else(|| {
             handle_owner_frame(frame, |request| owner_host.apply_request(signer, now, request))
         })
@@ -141,7 +149,6 @@ impl SignerHost {
         let config = &self.initial;
         let max_reserved_nonces = get_reserved_quota(config, &enrollments);
         let settings = SignerSettings {
-            replication: None,
             name: config.node.name.as_str().into(),
             enrollments,
             policy: self.convert_policy(&config.policy),
@@ -152,6 +159,7 @@ impl SignerHost {
                 ..ParentLimits::default()
             },
             witnesses: convert_witnesses(config),
+            replication: self.replication.get_settings(),
             host_id: (!config.node.test_cluster).then(read_host_id).transpose()?,
         };
         let mut signer = Signer::new(settings, key, &*generate_seed()?)?;
@@ -323,12 +331,13 @@ impl NodeHost for SignerHost {
     type Machine = Signer;
     type Config = SignerConfig;
 
-    fn build_access_policy(config: &SignerConfig) -> AccessPolicy {
+    fn build_access_policy(&self, config: &SignerConfig) -> AccessPolicy {
         let pins =
             config.witnesses.iter().map(|witness| (witness.address.to_string(), witness.pin.0));
         AccessPolicy {
             outbound_pins: Some(pins.collect()),
             owner: OwnerIdentity::Name,
+            replica_addresses: self.replication.list_peer_addresses(),
             ..build_access_policy(&config.parents)
         }
     }
@@ -348,6 +357,7 @@ impl NodeHost for SignerHost {
             signer.set_enrollments(enrollments, config.parents.len());
             self.apply_policy(signer, &config.policy);
             signer.set_witnesses(convert_witnesses(&config));
+            self.replication.reconfigure(signer, &config);
             signer.set_cordoned(Instant::now(), self.cordon.reconfigure(config.cordoned));
             Ok(())
         }))

@@ -29,18 +29,18 @@ pub(super) fn run(config_path: PathBuf) -> Result<()> {
 
 fn start_witness(thread: &IoThread, config_path: PathBuf) -> Result<RunningNode<WitnessHost>> {
     let initial = WitnessConfig::load(&config_path)?;
+    let saver = CheckpointSaver::new(initial.get_checkpoint_path(&config_path));
+    let host = Arc::new(WitnessHost { initial: initial.clone(), saver });
     let options = NodeOptions {
         credentials: load_credentials(&initial.node, &initial.tls)?,
         listen: Some(initial.listen),
-        access_policy: WitnessHost::build_access_policy(&initial),
+        access_policy: host.build_access_policy(&initial),
         workers: WorkerPool::new(0)?,
     };
     nestsig_host::persist_revocations(&options.credentials, &config_path);
     let mut witness = Witness::new(*generate_seed()?);
     witness.set_host_id(read_host_id()?);
     let record_file = RecordFile::load(&mut witness, &config_path, !initial.signers.is_empty())?;
-    let saver = CheckpointSaver::new(initial.get_checkpoint_path(&config_path));
-    let host = Arc::new(WitnessHost { initial: initial.clone(), saver });
     let mut router = WitnessRouter::new(witness);
     host.clone().prepare_change(initial.clone())?(&mut router)?;
     let effect_host = host.clone();
@@ -65,7 +65,7 @@ impl NodeHost for WitnessHost {
     type Machine = WitnessRouter;
     type Config = WitnessConfig;
 
-    fn build_access_policy(config: &WitnessConfig) -> AccessPolicy {
+    fn build_access_policy(&self, config: &WitnessConfig) -> AccessPolicy {
         build_access_policy(&[&config.signers[..], &config.coordinators].concat())
     }
 

@@ -110,6 +110,11 @@ pub trait StateMachine: Sized + Send + 'static {
     /// Returns whether the node can serve requests now.
     fn is_ready(&self) -> bool;
 
+    /// Returns why a node that [is not ready](Self::is_ready) still serves some requests, if it does.
+    fn describe_partial_service(&self) -> Option<&'static str> {
+        None
+    }
+
     /// Starts a graceful shutdown: the node takes on no new work and finishes what it has.
     fn begin_shutdown(&mut self, now: Instant);
 

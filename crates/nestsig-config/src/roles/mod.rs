@@ -6,6 +6,7 @@ mod common;
 mod coordinator;
 mod group;
 mod policy;
+mod replication;
 mod restrictions;
 mod signer;
 mod store;
@@ -20,6 +21,7 @@ pub use common::{
 pub use coordinator::{CoordinatorConfig, HedgingPolicy};
 pub use group::GroupConfig;
 pub use policy::{ChannelRange, PolicyConfig, PolicyKind};
+pub use replication::{ReplicaPeer, ReplicationConfig};
 pub use restrictions::{RoleConfig, ValidSettings};
 pub use signer::{NonceQuotas, SignerConfig, WitnessPeer};
 pub use store::{StoreConfig, StoreMember};

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use super::common::{NodeConfig, TlsFiles, ensure_in_range, ensure_unique, resolve_paths};
+use super::replication::ReplicationConfig;
 use super::restrictions::{RoleConfig, ValidSettings, parse_field};
 use crate::error::{FileContext, Result, ensure};
 use crate::{Address, AuditLogConfig, FormatVersion, HexBytes, KeyFile, Name, PolicyConfig, files};
@@ -45,6 +46,8 @@ pub struct SignerConfig {
     pub nonces: NonceQuotas,
     /// The log of signing requests. None is written if absent.
     pub audit_log: Option<AuditLogConfig>,
+    /// The replicas that share this one's reservations. Without it, they end with this process.
+    pub replication: Option<ReplicationConfig>,
     /// The witnesses. The signer issues nonces through the first one that answers.
     pub witnesses: Vec<WitnessPeer>,
 }
@@ -113,6 +116,7 @@ impl SignerConfig {
         self.nonces.validate()?;
         validate_parents(&self.parents, &self.node.name)?;
         validate_witnesses(&self.witnesses)?;
+        self.replication.iter().try_for_each(|replication| replication.validate(self))?;
         self.policy.validate()
     }
 }

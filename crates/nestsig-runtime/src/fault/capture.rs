@@ -1,4 +1,4 @@
-//! A file of everything that a node received and released on its inbound links.
+//! A file of everything that a node received and released on its inbound links, except those between replicas.
 //!
 //! The file starts with `nestsig-capture-1\n`. Each entry is a [`CaptureKind`] (1 byte), the Unix
 //! time in microseconds (8), the link ID (8), a length (4) and that many bytes, all big-endian.

@@ -1,6 +1,6 @@
 //! Applies a node's faults to the records that it exchanges with its parents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,8 @@ pub(crate) struct Injector {
     delayed_records: BTreeMap<(Instant, u64), (LinkId, ChildRecord)>,
     sequence_number: u64,
     held_requests: HeldRequests,
+    /// The links from the node's other replicas, which carry no records. A frame may follow a link's end.
+    replica_links: BTreeSet<LinkId>,
     random: SmallRng,
     capture: Option<CaptureWriter>,
 }
@@ -42,6 +44,7 @@ impl Injector {
             delayed_records: BTreeMap::new(),
             sequence_number: 0,
             held_requests: HeldRequests::default(),
+            replica_links: BTreeSet::new(),
             random: rand::make_rng(),
             capture: capture.transpose()?,
         })
@@ -76,22 +79,28 @@ impl Injector {
     /// Returns the machine's next input: a held request that is due, or else what remains of the
     /// next event of `network`.
     pub(crate) fn pop_event(&mut self, now: Instant, network: &mut Network) -> Option<Event> {
-        let event = self.held_requests.pop_due_event(now).or_else(|| {
-            let mut event = network.pop_event()?;
-            match &mut event {
-                Event::InboundFrame { link, frame } => {
-                    *frame = self.held_requests.filter_frame(
-                        now,
-                        *link,
-                        std::mem::take(frame),
-                        &mut self.random,
-                    );
-                }
-                Event::InboundClosed { link } => self.held_requests.remove_link(*link),
-                _ => {}
+        if let Some(event) = self.held_requests.pop_due_event(now) {
+            self.capture_event(&event);
+            return Some(event);
+        }
+        let mut event = network.pop_event()?;
+        match &mut event {
+            Event::InboundOpened { link, peer_name } if network.is_replica_name(peer_name) => {
+                self.replica_links.insert(*link);
+                return Some(event);
             }
-            Some(event)
-        })?;
+            Event::InboundFrame { link, .. } | Event::InboundClosed { link }
+                if self.replica_links.contains(link) =>
+            {
+                return Some(event);
+            }
+            Event::InboundFrame { link, frame } => {
+                let received = std::mem::take(frame);
+                *frame = self.held_requests.filter_frame(now, *link, received, &mut self.random);
+            }
+            Event::InboundClosed { link } => self.held_requests.remove_link(*link),
+            _ => {}
+        }
         self.capture_event(&event);
         Some(event)
     }
@@ -119,6 +128,9 @@ impl Injector {
         let due_frames = self.take_due_frames(now);
         actions.retain_mut(|action| {
             let Action::SendInbound { link, frame } = action else { return true };
+            if self.replica_links.contains(link) {
+                return true;
+            }
             if let Some(capture) = &mut self.capture {
                 capture.append_entry(CaptureKind::Released, *link, frame);
             }

@@ -77,6 +77,11 @@ fn find_stream_protocol(negotiated: Option<&[u8]>) -> Option<&'static [u8]> {
     STREAM_PROTOCOLS.iter().copied().find(|protocol| Some(*protocol) == negotiated)
 }
 
+/// Returns whether the client of `stream` has chosen the [`stream`] transport.
+pub(crate) fn is_stream_connection(stream: &ServerStream) -> bool {
+    find_stream_protocol(stream.get_ref().1.alpn_protocol()).is_some()
+}
+
 impl Link {
     pub(crate) async fn open(stream: ClientStream) -> Result<Self, LinkError> {
         let protocol = find_stream_protocol(stream.get_ref().1.alpn_protocol());
@@ -110,6 +115,11 @@ impl Link {
     fn new(transport: Transport, protocol: Option<&[u8]>) -> Self {
         let carries_statements = protocol == Some(STATEMENT_PROTOCOL);
         Self { transport, carries_statements, has_received: true, silent_interval_count: 0 }
+    }
+
+    /// Returns whether the link uses the [`stream`] transport.
+    pub(crate) fn is_stream(&self) -> bool {
+        matches!(self.transport, Transport::Stream(_))
     }
 
     /// Queues a statement of revocations, if the peer's protocol has them.

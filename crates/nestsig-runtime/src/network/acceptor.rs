@@ -9,7 +9,7 @@ use tonic::Status;
 use tracing::Instrument;
 
 use super::{AccessPolicy, NewLink};
-use crate::link::Link;
+use crate::link::{Link, is_stream_connection};
 
 pub(super) async fn accept_links(
     mut listener: Listener,
@@ -21,7 +21,8 @@ pub(super) async fn accept_links(
     loop {
         tokio::select! {
             connection = listener.accept(), if handshakes.len() < MAX_CONCURRENT_HANDSHAKES => {
-                let rejection = policy.borrow().authorize_identity(&credentials, &connection.peer).err();
+                let is_stream = is_stream_connection(&connection.stream);
+                let rejection = policy.borrow().authorize_identity(&credentials, &connection.peer, is_stream).err();
                 handshakes.spawn(accept_link(connection, rejection).in_current_span());
             }
             Some(result) = handshakes.join_next() => {

@@ -17,6 +17,17 @@ pub struct AccessPolicy {
     /// The public key that must answer at each dialed address. If present, an address without an
     /// entry is never dialed.
     pub outbound_pins: Option<HashMap<String, PublicKeyPin>>,
+    /// The addresses of the node's other replicas, which prove its own name and need no pin. Unless it is empty,
+    /// those replicas may open links too.
+    pub replica_addresses: HashSet<String>,
+}
+
+/// What an inbound peer has shown besides its name.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PeerEvidence {
+    pub(super) has_own_key: bool,
+    /// An owner's commands use gRPC, and replicas the stream transport.
+    pub(super) is_stream: bool,
 }
 
 /// How a node recognizes its owner.
@@ -25,7 +36,7 @@ pub enum OwnerIdentity {
     /// The node serves no owner.
     #[default]
     None,
-    /// By the node's name, which all its replicas have. It overrides `inbound_names`.
+    /// By the node's name, which all its replicas have, on a gRPC link. It overrides `inbound_names`.
     Name,
     /// By this replica's name and key, unless the name is in `inbound_names`.
     Key,
@@ -37,10 +48,14 @@ impl AccessPolicy {
         &self,
         own_name: &str,
         name: &str,
-        has_own_key: bool,
+        PeerEvidence { has_own_key, is_stream }: PeerEvidence,
     ) -> Result<bool, Status> {
         match self.owner {
-            OwnerIdentity::Name if name == own_name => Ok(true),
+            OwnerIdentity::Name if name == own_name && !is_stream => Ok(true),
+            _ if self.is_replica_name(own_name, name) => Ok(false),
+            OwnerIdentity::Name if name == own_name => Err(Status::permission_denied(format!(
+                "the replica of `{name}` that was dialed has started without [replication]"
+            ))),
             _ if self.inbound_names.contains(name) => Ok(false),
             OwnerIdentity::Key if name == own_name && has_own_key => Ok(true),
             _ => Err(Status::permission_denied(format!(
@@ -54,17 +69,26 @@ impl AccessPolicy {
         &self,
         credentials: &Credentials,
         peer: &Identity,
+        is_stream: bool,
     ) -> Result<bool, Status> {
         let own = credentials.get_identity();
-        self.authorize_peer(&own.name, &peer.name, peer.pin == own.pin)
+        let evidence = PeerEvidence { has_own_key: peer.pin == own.pin, is_stream };
+        self.authorize_peer(&own.name, &peer.name, evidence)
+    }
+
+    /// Returns whether a link from `name` that is not the owner's is a replica's.
+    pub(super) fn is_replica_name(&self, own_name: &str, name: &str) -> bool {
+        name == own_name && !self.replica_addresses.is_empty()
     }
 
     /// Returns what the server at `address` must prove, or `None` if it may not be dialed.
-    pub(super) fn get_target(&self, name: &str, address: &str) -> Option<Target> {
+    pub(super) fn get_target(&self, own_name: &str, name: &str, address: &str) -> Option<Target> {
         let target = Target::for_node(name, address).with_protocols(STREAM_PROTOCOLS);
         match &self.outbound_pins {
-            Some(pins) => pins.get(address).map(|pin| target.with_pin(*pin)),
-            None => Some(target),
+            Some(pins) if !self.replica_addresses.contains(address) || name != own_name => {
+                pins.get(address).map(|pin| target.with_pin(*pin))
+            }
+            _ => Some(target),
         }
     }
 }

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use access::PeerEvidence;
 use bytes::Bytes;
 use dialer::Dialer;
 use nestsig_tls::{Credentials, Identity, Listener};
@@ -260,7 +261,8 @@ impl Network {
 
     pub(crate) fn add_peer(&mut self, peer: PeerId, name: Arc<str>, address: Arc<str>) {
         self.reject_link(peer.into(), "the peer was configured again".into());
-        let target = self.policy.borrow().get_target(&name, &address);
+        let own_name = self.credentials.get_identity().name;
+        let target = self.policy.borrow().get_target(&own_name, &name, &address);
         let mut dialer = Dialer::new(peer, name, address, target);
         dialer.start_dialing(&self.credentials, &self.new_link_sender);
         self.dialers.insert(peer, dialer);
@@ -288,7 +290,7 @@ impl Network {
         let get_rejection = |link: &OpenLink| match policy.authorize_peer(
             &own_name,
             &link.peer_name,
-            link.is_owner,
+            PeerEvidence { has_own_key: link.is_owner, is_stream: link.is_stream },
         ) {
             Ok(is_owner) => {
                 (is_owner != link.is_owner).then(|| Status::unavailable("the peer's role changed"))
@@ -300,7 +302,7 @@ impl Network {
             .filter_map(|(key, link)| Some((key, get_rejection(link)?)))
             .collect();
         for (&peer, dialer) in &mut self.dialers {
-            let target = policy.get_target(&dialer.name, &dialer.address);
+            let target = policy.get_target(&own_name, &dialer.name, &dialer.address);
             if target != dialer.target {
                 dialer.target = target;
                 dialer.start_dialing(&self.credentials, &self.new_link_sender);
@@ -309,6 +311,12 @@ impl Network {
         }
         rejections.into_iter().for_each(|(key, status)| self.close_link(key, status));
         self.policy.send_replace(policy);
+    }
+
+    /// Returns whether the links that the machine gets from `peer_name` come from its own replicas.
+    #[cfg(feature = "fault-injection")]
+    pub(crate) fn is_replica_name(&self, peer_name: &str) -> bool {
+        self.policy.borrow().is_replica_name(&self.credentials.get_identity().name, peer_name)
     }
 
     /// Closes the listening socket, so that a replacement process can bind its address.
@@ -362,7 +370,7 @@ impl Network {
 
     fn admit_link(&mut self, new_link: NewLink) {
         match new_link {
-            NewLink::Inbound { peer, link } => match self.authorize_link(&peer) {
+            NewLink::Inbound { peer, link } => match self.authorize_link(&peer, &link) {
                 Ok(is_owner) => {
                     self.last_link_id.0 += 1;
                     let (link_id, peer_name) = (self.last_link_id, peer.name);
@@ -407,14 +415,14 @@ impl Network {
     }
 
     /// Checks the policy again, since it may have changed during the handshake.
-    fn authorize_link(&self, peer: &Identity) -> Result<bool, Status> {
+    fn authorize_link(&self, peer: &Identity, link: &Link) -> Result<bool, Status> {
         let count =
             self.iterate_inbound_links().filter(|(_, link)| link.peer_name == peer.name).count();
         if count >= MAX_INBOUND_LINKS_PER_NAME {
             let reason = format!("`{}` already has the maximum of {count} links", peer.name);
             return Err(Status::resource_exhausted(reason));
         }
-        self.policy.borrow().authorize_identity(&self.credentials, peer)
+        self.policy.borrow().authorize_identity(&self.credentials, peer, link.is_stream())
     }
 
     fn insert_link(&mut self, key: LinkKey, peer_name: Arc<str>, is_owner: bool, link: Link) {

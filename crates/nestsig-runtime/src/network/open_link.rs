@@ -23,6 +23,7 @@ pub(super) struct OpenLink {
     pub(super) peer_name: Arc<str>,
     /// Whether the link is from the node's owner. The machine gets no event for such a link.
     pub(super) is_owner: bool,
+    pub(super) is_stream: bool,
     waker: Arc<LinkWaker>,
 }
 
@@ -50,6 +51,7 @@ impl OpenLink {
     ) -> Self {
         waker.schedule_link();
         Self {
+            is_stream: link.is_stream(),
             link: Some(link),
             new_frames: Vec::new(),
             new_statements: Vec::new(),

@@ -210,6 +210,32 @@ async fn link_opens_only_with_the_pinned_key() {
 }
 
 #[tokio::test]
+async fn own_name_is_a_replica_on_the_stream_transport_and_the_owner_on_grpc() {
+    let authority = TestAuthority::generate();
+    let [mut dialer, mut acceptor] = [(); 2].map(|()| TestNode::start(&authority, "child"));
+    let create_policy = |peer: Option<&TestNode>| AccessPolicy {
+        owner: nestsig_runtime::OwnerIdentity::Name,
+        outbound_pins: Some([].into()),
+        replica_addresses: peer.map(TestNode::get_address).into_iter().collect(),
+        ..AccessPolicy::default()
+    };
+    dialer.handle.set_access_policy(create_policy(Some(&acceptor))).await;
+    acceptor.handle.set_access_policy(create_policy(Some(&dialer))).await;
+    dialer.dial_child(&acceptor.get_address());
+    assert_next_event!(dialer, Event::OutboundOpened { .. });
+    assert_next_event!(acceptor, Event::InboundOpened { peer_name, .. } if &**peer_name == "child");
+
+    let _replies = open_tonic_link(&dialer.credentials, &acceptor).await;
+    acceptor.handle.set_access_policy(create_policy(None)).await;
+    assert_next_event!(acceptor, Event::InboundClosed { .. });
+    // The second end shows that a new link was refused too.
+    assert_next_event!(dialer, Event::OutboundClosed { .. });
+    assert_next_event!(dialer, Event::OutboundOpened { .. });
+    assert_next_event!(dialer, Event::OutboundClosed { .. });
+    assert!(acceptor.events.is_empty());
+}
+
+#[tokio::test]
 async fn parent_reconnects_to_a_restarted_child() {
     // A bound socket that does not listen keeps other tests from taking the port.
     let reservation = TcpSocket::new_v4().unwrap();

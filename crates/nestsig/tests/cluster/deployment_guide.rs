@@ -135,9 +135,65 @@ async fn owners_sign_rotate_and_add_a_tree_and_a_replica() {
         .unwrap();
     sign_and_verify(&client, &build_request("treasury")).await;
 
+    share_reservations(&mut deployment).await;
+
     for entry in fs::read_dir(deployment.workspace.join("public")).unwrap() {
         let text = fs::read_to_string(entry.unwrap().path()).unwrap();
         assert!(!text.contains("PRIVATE KEY") && !text.contains("AGE-SECRET-KEY"));
+    }
+}
+
+/// Adds a third replica of `bob` with the blocks for the second, and waits for their table.
+async fn share_reservations(deployment: &mut Deployment) {
+    let third_replica = GUIDE.replace("-2", "-3").replace("111", "121").leak();
+    deployment.run_blocks(third_replica, "Add a replica");
+    deployment.run_blocks_twice(GUIDE, "Share reservations");
+    let script =
+        "nestsig witness --config witness/config.toml > witness.log 2>&1 & echo $! > witness.pid";
+    deployment.workspace.run_script("bob-witness", script).unwrap();
+    let script = r#"kill $(cat signer-2.pid signer-3.pid)
+        for replica in signer signer-2 signer-3; do
+            while ps -L -o stat= "$(cat $replica.pid)" | grep -qv Z; do sleep 0.1; done
+            nestsig signer --config $replica/config.toml > $replica.log 2>&1 & echo $! > $replica.pid
+        done"#;
+    deployment.workspace.run_script("bob", script).unwrap();
+    for port in [9101, 9111, 9121] {
+        let url = format!("http://{}:{port}/metrics", deployment.hosts["bob"]);
+        let has_table = || async {
+            let text = fetch_text(&url).await.unwrap_or_default();
+            text.contains("nestsig_signer_table_members{node=\"bob\"} 3")
+        };
+        wait_until("the replicas share a table", has_table).await.unwrap();
+    }
+}
+
+#[test]
+fn layout_gives_a_host_to_one_replica_of_a_table() {
+    for host_count in [3, 4, 5, 7, 12] {
+        let workspace = Workspace::new();
+        fs::write(workspace.join("topology.toml"), SMALL_TOPOLOGY).unwrap();
+        let hosts = Vec::from_iter((0..host_count).map(|index| format!("h{index}"))).join(",");
+        let script = format!(
+            "nestsig dev layout --topology topology.toml --output-dir layout --hosts {hosts} \
+             --signer-replicas 3 --allow-counterparty"
+        );
+        let assignment = workspace.run_script(".", &script).unwrap();
+        let rows = Vec::from_iter(assignment.lines().map(|line| Vec::from_iter(line.split('\t'))));
+        let mut replicas = HashMap::new();
+        for row in rows.iter().filter(|row| row.get(1) == Some(&"signer")) {
+            let [host, _, name, replica] = row[..] else { panic!("unexpected {row:?}") };
+            let path = format!("layout/hosts/{host}/signer/{name}.{replica}/config.toml");
+            let config = nestsig_config::SignerConfig::load(&workspace.join(&path)).unwrap();
+            let witness_host = config.witnesses[0].address.get_host();
+            if host_count % 3 == 0 {
+                let get_site = |host: &str| host[1..].parse::<usize>().unwrap() % 3;
+                assert_eq!(get_site(host), get_site(&witness_host), "{path}");
+            }
+            for host in [host.to_owned(), witness_host] {
+                assert_eq!(*replicas.entry((name, host)).or_insert(replica), replica, "{path}");
+            }
+        }
+        assert!(replicas.len() >= 9);
     }
 }
 

@@ -83,7 +83,8 @@ async fn rolling_restart_fails_no_session() {
 
 #[tokio::test]
 async fn dashboard_alerts_and_manual_name_only_exported_metrics() {
-    let cluster = start_cluster(SMALL_TOPOLOGY, &["--coordinators", "3"]).await;
+    let arguments = ["--coordinators", "3", "--signer-replicas", "3", "--allow-counterparty"];
+    let cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
     crate::support::replace_text(
         &get_config_path(&cluster),
         "[tls]",

@@ -57,6 +57,18 @@ pub struct TableStatus {
     pub local_reservation_count: usize,
 }
 
+impl TableStatus {
+    /// Returns why this replica cannot sign with a shared nonce, if it cannot.
+    pub(super) fn describe_failure(&self) -> Option<&'static str> {
+        let failures = [
+            (!self.has_witness, "serves ordinary sessions; its first witness does not answer"),
+            (!self.is_joined, "serves ordinary sessions; has not joined the other replicas' table"),
+            (self.responsive_peer_count == 0, "serves ordinary sessions; no other replica answers"),
+        ];
+        failures.into_iter().find_map(|(has_failed, text)| has_failed.then_some(text))
+    }
+}
+
 pub(super) struct Replication {
     index: u8,
     table: BindingTable<SigningTask>,

@@ -7,12 +7,13 @@ use nestsig_ceremony::{defaults, file_names};
 use nestsig_client::Role;
 use nestsig_config::{
     CallKind, ClientConfig, CoordinatorConfig, GroupConfig, KeyProtection, Name, NodeConfig,
-    NonceQuotas, PolicyConfig, PolicyKind, SignerConfig, StoreConfig, StoreMember,
-    StoreWitnessPeer, WitnessConfig, encode_enrollments, files,
+    NonceQuotas, PolicyConfig, PolicyKind, ReplicaPeer, ReplicationConfig, SignerConfig,
+    StoreConfig, StoreMember, StoreWitnessPeer, WitnessConfig, encode_enrollments, files,
 };
 
 use super::identity::IDENTITY_FILE;
 use super::plan::{HTTP_ENDPOINT, MAIN_ENDPOINT, Node, Plan, STORE_ENDPOINT};
+use super::witnesses::assign_witnesses;
 use super::{ClusterOptions, Membership, write_generated_file};
 
 pub(super) fn write_config(
@@ -84,16 +85,30 @@ impl ConfigBuilder<'_> {
     }
 
     fn build_signer(&self) -> SignerConfig {
-        // Consecutive processes, and so the replicas of one signer, get disjoint pairs of witnesses.
-        // The failure of a shared one would stall all replicas until their failover.
-        let witnesses = &self.membership.witnesses;
-        let witnesses = [0, 1].map(|offset| {
-            witnesses[(2 * self.node.process_index + offset) % witnesses.len()].clone()
+        let Self { node, plan, membership, options } = self;
+        let assignments = assign_witnesses(plan, &node.name, options);
+        let witnesses = assignments[node.replica].map(|index| membership.witnesses[index].clone());
+        let replicas = plan.get_replicas(&node.name).zip(&assignments);
+        let replicas = replicas.map(|(replica, [witness_index, _])| ReplicaPeer {
+            address: replica.endpoints[MAIN_ENDPOINT].address.clone(),
+            witness: membership.witnesses[*witness_index].name.clone(),
         });
+        let replicas = replicas.take(ReplicationConfig::REPLICA_COUNT).collect();
+        let (replication, reserved) = match node.replica {
+            _ if !options.can_share_reservations() || options.local_reservations => {
+                (None, options.reserved_nonces)
+            }
+            // Its reservations would depend on one process.
+            ReplicationConfig::REPLICA_COUNT.. => (None, Some(0)),
+            index => {
+                (Some(ReplicationConfig { index: index as u8, replicas }), options.reserved_nonces)
+            }
+        };
         SignerConfig {
             parents: self.get_parents(),
             vector_nonce_generation: self.options.vector_nonce_generation,
-            nonces: NonceQuotas { reserved: self.options.reserved_nonces, ..Default::default() },
+            nonces: NonceQuotas { reserved, ..Default::default() },
+            replication,
             ..defaults::build_signer_config(
                 NodeConfig { test_cluster: true, ..self.build_node() },
                 self.node.endpoints[MAIN_ENDPOINT].listen,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use nestsig_ceremony::{Descriptor, Invitation, WitnessDescriptor};
-use nestsig_client::Role;
 use nestsig_config::{Address, FormatVersion, Name, Topology};
 
 use super::identity::get_key_protection;
@@ -24,10 +23,7 @@ pub(super) struct Membership<'a> {
 
 impl<'a> Membership<'a> {
     pub(super) fn new(topology: &'a Topology, plan: &'a Plan) -> Result<Self> {
-        let witnesses = plan
-            .nodes
-            .iter()
-            .filter(|node| node.role == Role::Witness && !plan.is_store_witness(node));
+        let witnesses = plan.iter_signer_witnesses();
         let mut membership = Self {
             topology,
             witnesses: witnesses.map(describe_witness).collect::<Result<_>>()?,

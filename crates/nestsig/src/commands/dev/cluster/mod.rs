@@ -6,6 +6,7 @@ mod identity;
 mod membership;
 mod options;
 mod plan;
+mod witnesses;
 
 use std::path::Path;
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use clap::builder::RangedU64ValueParser;
 use nestsig_config::{
     Arithmetic, HedgingPolicy, MAX_BATCH_DELAY_US, MAX_WORKER_THREADS, NonceQuotas,
+    ReplicationConfig,
 };
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error, StrDeserializer};
@@ -15,7 +16,7 @@ pub(crate) struct ClusterOptions {
     /// The signers, groups and trees.
     #[arg(long, value_name = "FILE")]
     pub topology: PathBuf,
-    /// Processes per signer.
+    /// Processes per signer. With --allow-counterparty and at least 3, the first three share the reservations.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = build_count_parser(1, 16))]
     pub signer_replicas: usize,
     /// Processes per group.
@@ -25,7 +26,7 @@ pub(crate) struct ClusterOptions {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = build_count_parser(1, 9))]
     pub coordinators: usize,
     /// The number of witnesses that the signers share [default: one per 10 signer processes, 2 to 8,
-    /// and at least 4 with signer replicas]
+    /// at least 4 with signer replicas, and 6 or 9 if those share reservations]
     #[arg(long, value_name = "N", value_parser = build_count_parser(2, 1024))]
     pub witnesses: Option<usize>,
     /// The number of further witnesses, which serve only the record store.
@@ -34,6 +35,9 @@ pub(crate) struct ClusterOptions {
     /// Enroll every signer for sessions with a BIP-327 counterparty.
     #[arg(long)]
     pub allow_counterparty: bool,
+    /// Keep each reservation at the one signer replica that has issued it, whose restart then loses it.
+    #[arg(long, requires = "allow_counterparty")]
+    pub local_reservations: bool,
     /// Each signer's quota of nonces reserved for counterparties [default: 160000]
     #[arg(long, value_name = "N", requires = "allow_counterparty")]
     #[arg(value_parser = build_count_parser(0, NonceQuotas::MAX_QUOTA))]
@@ -63,6 +67,13 @@ pub(crate) struct ClusterOptions {
     /// The time from an erasure to the purge of its bytes from disk [default: 3600]
     #[arg(long, value_name = "SECONDS")]
     pub erasure_purge_delay_s: Option<u32>,
+}
+
+impl ClusterOptions {
+    /// Returns whether the signers' replicas and witnesses are arranged for a `[replication]` table.
+    pub(super) fn can_share_reservations(&self) -> bool {
+        self.allow_counterparty && self.signer_replicas >= ReplicationConfig::REPLICA_COUNT
+    }
 }
 
 fn build_count_parser(min: usize, max: usize) -> RangedU64ValueParser<usize> {

@@ -12,6 +12,7 @@ use nestsig_client::Role;
 use nestsig_config::{Address, Name, Topology};
 
 use super::ClusterOptions;
+use super::witnesses::count_witnesses;
 
 /// The index in [`Node::endpoints`] of the link address, or of a coordinator's gRPC address.
 pub(super) const MAIN_ENDPOINT: usize = 0;
@@ -23,7 +24,6 @@ pub(super) const STORE_ENDPOINT: usize = 2;
 /// Up to this many groups get a process each. More are packed into `PACKED_PROCESS_COUNT`.
 const MAX_UNPACKED_GROUPS: usize = 400;
 const PACKED_PROCESS_COUNT: usize = 128;
-const SIGNERS_PER_WITNESS: usize = 10;
 
 /// Where one process runs.
 pub(crate) struct Placement {
@@ -95,12 +95,7 @@ impl Plan {
         };
         let signers: Vec<_> = topology.signers.iter().cloned().collect();
         let groups: Vec<_> = topology.groups.iter().map(|(name, _)| name.clone()).collect();
-        let witness_count = options.witnesses.unwrap_or_else(|| {
-            let min_count = if options.signer_replicas > 1 { 4 } else { 2 };
-            (signers.len() * options.signer_replicas)
-                .div_ceil(SIGNERS_PER_WITNESS)
-                .clamp(min_count, 8)
-        });
+        let witness_count = count_witnesses(signers.len(), options)?;
         let witnesses = choose_numbered_names(topology, "witness", witness_count)?;
         let groups_per_process = match groups.len() {
             ..=MAX_UNPACKED_GROUPS => 1,
@@ -170,6 +165,11 @@ impl Plan {
     /// Returns whether `node` is a witness of the store, and so of no signer.
     pub(crate) fn is_store_witness(&self, node: &Node) -> bool {
         self.store_witness_names.contains(&node.name)
+    }
+
+    /// Iterates over the witnesses of the signers.
+    pub(super) fn iter_signer_witnesses(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.role == Role::Witness && !self.is_store_witness(node))
     }
 
     /// Returns the node whose directory holds the log of `process`.
