@@ -75,9 +75,9 @@ impl Case<'_> {
             && self.may_have_fault(self.get_final_period(), |fault| fault.role != Role::Coordinator)
     }
 
-    /// A reserved nonce is only at the replicas that issued it.
+    /// Unless it is shared, a reserved nonce is only at the replicas that issued it.
     fn has_spare_replicas(&self) -> bool {
-        self.setup.is_redundant && self.call.nonce_id.is_none()
+        self.setup.is_redundant && (self.call.nonce_id.is_none() || self.setup.shares_reservations)
     }
 
     /// Returns whether a culprit was down for long enough to be silent, and until the answer.

@@ -60,7 +60,7 @@ impl Case<'_> {
         for Culprit { path, reason, .. } in &self.call.culprits {
             ensure!(
                 path.last().is_some_and(|name| self.may_lose_part(name)),
-                "neither the signer {path:?} nor its witness restarted"
+                "no restart of the signer {path:?} or its witness explains the loss"
             );
             ensure!(
                 reason != "interrupted" || self.may_be_interrupted(),
@@ -146,6 +146,9 @@ impl Case<'_> {
 
     /// Returns whether the signer `name` or its witness restarted. A group rebuilds its part.
     fn may_lose_part(&self, name: &str) -> bool {
+        if self.setup.shares_reservations {
+            return false;
+        }
         // A signer notices its witness's restart only when it has reconnected.
         let lifetime = self.reserved_ms - RECOVERY_MS..=self.call.get_end_ms();
         self.may_have_fault(self.reserved_ms..=*lifetime.end(), |fault| {

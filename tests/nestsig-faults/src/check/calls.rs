@@ -25,7 +25,12 @@ impl<'a> CallChecker<'a> {
     /// `is_redundant` tells that every node keeps a live replica and the store a majority.
     pub fn new(topology: &'a Topology, timeout_ms: u32, is_redundant: bool) -> Self {
         Self {
-            setup: Setup { topology, timeout_ms: timeout_ms.into(), is_redundant },
+            setup: Setup {
+                topology,
+                timeout_ms: timeout_ms.into(),
+                is_redundant,
+                shares_reservations: false,
+            },
             sessions: Sessions::default(),
             reservations: Reservations::default(),
             expiries: Expiries::default(),
@@ -37,6 +42,12 @@ impl<'a> CallChecker<'a> {
     /// Lets IDs expire after `retention`.
     pub fn with_retention(mut self, retention: Option<Retention>) -> Self {
         self.expiries.retention = retention;
+        self
+    }
+
+    /// With `shares_reservations`, no fault excuses the loss or the failure of a reserved nonce.
+    pub fn with_shared_reservations(mut self, shares_reservations: bool) -> Self {
+        self.setup.shares_reservations = shares_reservations;
         self
     }
 
@@ -93,7 +104,8 @@ impl<'a> CallChecker<'a> {
                         starved.push((check, describe_error(error)))
                     }
                     Err(error)
-                        if matches!(check, Check::Reservation | Check::Blame)
+                        if (matches!(check, Check::Reservation | Check::Blame)
+                            || check == Check::Availability && setup.shares_reservations)
                             && call.kind != CallKind::Reserve
                             && call.error_code.as_deref() == Some("nonce_lost") =>
                     {

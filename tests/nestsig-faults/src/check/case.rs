@@ -14,6 +14,8 @@ pub(super) struct Setup<'a> {
     pub(super) timeout_ms: f64,
     /// Whether every node keeps a live replica and the store a majority.
     pub(super) is_redundant: bool,
+    /// Whether two replicas of every signer keep its reservations.
+    pub(super) shares_reservations: bool,
 }
 
 #[derive(Clone, Copy)]

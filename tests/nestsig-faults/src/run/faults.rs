@@ -39,6 +39,8 @@ pub(super) async fn inject_faults(run: &Run, cluster: &Cluster) -> Result<Vec<Er
         let schedule_index = match node_names.iter().position(|name| **name == process.name) {
             _ if process.is_store_witness() => NODE_SCHEDULE_COUNT + 2,
             _ if !run.options.replicas => 0,
+            // A table survives no overlapping faults of one replica and another's witness.
+            _ if run.options.shared_reservations && process.role == Role::Signer => 1,
             Some(node_index) => 2 + node_index % NODE_SCHEDULE_COUNT,
             None => usize::from(process.role == Role::Witness),
         };
@@ -150,6 +152,11 @@ impl Schedule<'_> {
         };
         let result = self.apply_fault(index, process, kind, duration).await;
         result.with_context(|| format!("{fault:?}"))?;
+        for signer in &self.cluster.file().processes {
+            if options.shared_reservations && fault.witnessed_signers.contains(&signer.name) {
+                self.wait_until_ready(signer).await?;
+            }
+        }
         let fault = &mut lock_mutex(&self.run.faults)[index];
         fault.end_ms = self.run.get_elapsed_ms();
         Ok(writeln!(self.log, "{}", serde_json::to_string(&fault)?)?)

@@ -70,7 +70,7 @@ pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result
     if options.replicas {
         arguments.extend([
             "--signer-replicas",
-            "2",
+            if options.shared_reservations { "3" } else { "2" },
             "--group-replicas",
             "2",
             "--coordinators",

@@ -23,6 +23,9 @@ pub struct RunOptions {
     /// Run two replicas of each signer and group, and three coordinators. No session may then fail.
     #[arg(long)]
     pub replicas: bool,
+    /// Run three replicas of each signer that share its reservations. No reservation may then be lost.
+    #[arg(long, requires = "replicas")]
+    pub shared_reservations: bool,
     /// Determines the requests and the sequence of faults.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

@@ -32,7 +32,8 @@ pub(super) fn record_and_check(run: &Run, calls: Receiver<Call>) -> Result<Repor
 fn process_calls(run: &Run, calls: &Receiver<Call>) -> Result<Report> {
     let Run { options, topology, .. } = run;
     let mut call_checker = CallChecker::new(topology, options.timeout_ms, options.replicas)
-        .with_retention(run.retention);
+        .with_retention(run.retention)
+        .with_shared_reservations(options.shared_reservations);
     let mut capture_checker = CaptureChecker::new(topology);
     let history_path = options.output_dir.join("history.jsonl");
     let mut history = BufWriter::new(File::create(&history_path)?);

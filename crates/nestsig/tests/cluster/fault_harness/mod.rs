@@ -52,6 +52,11 @@ async fn run_with_replicas_violates_no_promise() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_with_shared_reservations_loses_none() {
+    check_run_with_faults(&format!("{WITH_FAULTS} --replicas --shared-reservations")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn run_without_replicas_violates_no_promise() {
     check_run_with_faults(WITH_FAULTS).await;
 }

@@ -392,6 +392,20 @@ fn plant_capture_violations(options: &CheckOptions) {
         let exchange = [issue_nonce(is_reserved), vec![request.clone(), reply]];
         assert_eq!(check_exchange(&exchange.concat()), expected);
     }
+    // A signer that shares its reservations may rebuild one, but not sign anything else with it.
+    for (signature_byte, expected) in [(1, &[][..]), (2, &[Check::NonceReuse])] {
+        let announcement = [&[7][..], &(1u64 << 43).to_be_bytes(), &[0; 16]].concat();
+        let exchange = vec![
+            encode_sign(2),
+            encode_reply(3, 2, &[1; 32]),
+            (CaptureKind::Released, announcement),
+            encode_request(15, 3, &[0; 21]),
+            encode_reply(2, 3, &[&[8; 16][..], &[7; 160]].concat()),
+            encode_request(4, 4, &[&[8; 16][..], &[0; 15]].concat()),
+            encode_reply(3, 4, &[signature_byte; 32]),
+        ];
+        assert_eq!(check_exchange(&[issue_nonce(true), exchange].concat()), expected);
+    }
     assert_eq!(check_entries(&path, &append_release(&[5; 921])), [Check::Uniformity]);
     assert_eq!(check_entries(&path, &append_release(&[5; 923])), [Check::Uniformity]);
     assert_eq!(check_entries(&path, &entries[..1]), [Check::Coverage]);
