@@ -37,6 +37,8 @@ static int get_listener_address(int descriptor, void *address, socklen_t *length
 }
 
 #define getpid() ((pid_t)syscall(SYS_getpid))
+#ifndef CLOSES_CONNECTIONS
 #define getsockname get_listener_address
+#endif
 #define sigwait wait_with_stopped_clock
 #include "memory_snapshot.c"
