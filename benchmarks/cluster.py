@@ -74,22 +74,32 @@ class Cluster:
         select.select([descriptor], [], [])
         os.close(descriptor)
 
-    def start_process(self, process: Json) -> None:
-        """Starts a stopped `process` and waits until it is ready."""
+    def spawn_process(self, process: Json) -> None:
+        """Starts a stopped `process`, in the group `group_id` if its entry has one."""
         with (Path(process["data_dir"]) / "process.log").open("ab") as log:
+            group = process.get("group_id")
             self.extra_processes.append(
-                subprocess.Popen(process["command"], stdout=log, stderr=log)
+                subprocess.Popen(process["command"], stdout=log, stderr=log, group=group)
             )
         process["pid"] = self.extra_processes[-1].pid
-        deadline = time.monotonic() + READY_TIMEOUT_S
-        while True:
-            try:
-                fetch_page(process, "ready")
-                return
-            except OSError:
-                if time.monotonic() > deadline:
-                    raise
-                time.sleep(0.02)
+
+    def start_process(self, process: Json) -> None:
+        """Starts a stopped `process` and waits until it is ready."""
+        self.spawn_process(process)
+        wait_until_ready(process)
+
+
+def wait_until_ready(process: Json) -> None:
+    """Returns once `/ready` of `process` succeeds."""
+    deadline = time.monotonic() + READY_TIMEOUT_S
+    while True:
+        try:
+            fetch_page(process, "ready")
+            return
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.02)
 
 
 def get_role(process: Json) -> str:

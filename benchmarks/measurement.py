@@ -23,8 +23,11 @@ OPTION_HELP = {
     "link_delay_ms": "round trip of each link in tail-* and round-trips",
     "duration_s": "length of a run, unless its scenario needs a fixed one; 0 takes 20 to 60 s, "
     "enough for 500,000 sessions",
-    "repeat_count": "runs of each condition in tail-*, round-trips, audit-log and *-load",
+    "repeat_count": "runs of each condition in tail-*, round-trips, audit-log, *-load, "
+    "channel-faults, channel-site-loss and table-cost",
     "first_search_rate": "sessions/s at which *held-rate* and saturation start",
+    "tree": "topology and tree of rolling-restart, channel-faults, channel-site-loss and table-*",
+    "channel_count": "channels in the last three of those",
 }
 
 
@@ -37,6 +40,8 @@ class Settings:
     duration_s: int = 0
     repeat_count: int = 3
     first_search_rate: int = PEAK_RATE
+    tree: str = "large"
+    channel_count: int = 120_000
 
     def get_duration_s(self, rate: int) -> int:
         """Returns the length of a run at `rate`."""
@@ -48,7 +53,10 @@ class Settings:
         for name, default in dataclasses.asdict(self).items():
             option = "--" + name.replace("_", "-")
             help_text = f"{OPTION_HELP[name]} (default: {default})"
-            parser.add_argument(option, type=int, default=default, metavar="N", help=help_text)
+            metavar = "N" if isinstance(default, int) else "NAME"
+            parser.add_argument(
+                option, type=type(default), default=default, metavar=metavar, help=help_text
+            )
 
     def apply_arguments(self, arguments: argparse.Namespace) -> None:
         """Takes every field from `arguments`."""

@@ -49,10 +49,12 @@ def reflect_packets(descriptor: int, delay_s: float) -> None:
             os.write(descriptor, packets.popleft()[1])
 
 
-def enter_namespace(round_trip_ms: int, route_options: str) -> None:
-    """Moves this process to a new namespace, in which TCP has a round trip of `round_trip_ms`."""
+def enter_namespace(round_trip_ms: int | None, route_options: str) -> None:
+    """Moves this process to a new namespace, in which TCP has any given `round_trip_ms`."""
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
         raise OSError(ctypes.get_errno(), "cannot create a network namespace, which needs root")
+    if round_trip_ms is None:
+        return run_ip_commands("link set lo up")
     for _ in range(QUEUE_COUNT):
         descriptor = os.open("/dev/net/tun", os.O_RDWR)
         flags = IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI
@@ -73,7 +75,7 @@ def enter_namespace(round_trip_ms: int, route_options: str) -> None:
 
 
 def run_in_namespace(
-    round_trip_ms: int,
+    round_trip_ms: int | None,
     environment: dict[str, str],
     function: Callable[[], None],
     route_options: str = "",

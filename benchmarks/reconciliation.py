@@ -27,27 +27,29 @@ ROLES = ("coordinator", "group", "signer")
 LINK_TIMEOUT_S = 5
 
 
-def send_batches(cluster: Cluster, call: str, items: list[Json]) -> None:
-    """Sends `items` to the batch endpoint of `call`, and repeats each until it succeeds."""
+def send_batches(cluster: Cluster, call: str, items: list[Json]) -> list[Json]:
+    """Repeats each of `items` at the batch endpoint of `call`, and returns the final results."""
     contents = json.loads(cluster.cluster_file.read_text())
     tls = ssl.create_default_context(cafile=contents["client_tls"]["ca"])
     tls.load_cert_chain(contents["client_tls"]["certificate"], contents["client_tls"]["key"])
     url = f"{contents['coordinators'][0]['http_url']}/v1/nonce-batches/{call}"
     handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
 
-    def send_batch(offset: int) -> None:
-        batch = items[offset : offset + BATCH_SIZE]
+    def send_batch(offset: int) -> list[Json]:
+        batch, final_results = items[offset : offset + BATCH_SIZE], []
         for _ in range(10):
             body = json.dumps({"nonces": batch}).encode()
             with urllib.request.build_opener(*handlers).open(url, body) as response:
                 results = json.load(response)["results"]
             batch = [item for item, result in zip(batch, results, strict=True) if "error" in result]
+            final_results += [result for result in results if "error" not in result]
             if not batch:
-                return
+                return final_results
         raise RuntimeError(f"{len(batch)} calls of {call} keep failing: {results[0]}")
 
     with ThreadPoolExecutor(4) as executor:
-        list(executor.map(send_batch, range(0, len(items), BATCH_SIZE)))
+        batches = executor.map(send_batch, range(0, len(items), BATCH_SIZE))
+        return [result for results in batches for result in results]
 
 
 def read_metric(process: Json, pattern: str) -> float:

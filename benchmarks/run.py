@@ -21,6 +21,7 @@ import channels
 import held_rate
 import reconciliation
 import replicas
+import survival
 import tail
 from audit import run_audit_log
 from cluster import ROOT, Cluster, Json, fetch_page, start_cluster
@@ -204,6 +205,7 @@ SCENARIOS = {
         *channels.SCENARIOS,
         *reconciliation.SCENARIOS,
         *replicas.SCENARIOS,
+        *survival.SCENARIOS,
         *tail.SCENARIOS,
     )
 }
