@@ -104,7 +104,8 @@ class Parent:
 
     def request_signatures(self, port, requests, timeout_s):
         """Fetch each reservation in the dictionary `requests`, and send its request unless that
-        is None. If the Fetch fails, try every earlier nonce ID. Return the number of partial signatures.
+        is None. If the Fetch fails, try every earlier nonce ID. Return the number of
+        partial signatures.
         """
         with Link(self, port, timeout_s) as link:
             fetch_ids = [
