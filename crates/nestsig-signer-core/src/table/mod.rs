@@ -17,6 +17,8 @@ mod entry;
 mod frame;
 mod member;
 mod slots;
+#[cfg(test)]
+mod tests;
 
 use std::iter::zip;
 

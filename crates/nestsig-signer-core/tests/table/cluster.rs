@@ -94,6 +94,13 @@ impl Cluster {
         self.witness_heads.remove(&self.processes[id].chain.incarnation().token());
     }
 
+    /// Returns whether the witness would acknowledge the next extension of the process `id`.
+    pub(crate) fn is_witness_current(&self, id: ProcessId) -> bool {
+        let process = &self.processes[id];
+        let head = self.witness_heads.get(&process.chain.incarnation().token());
+        self.is_witness_dishonest[usize::from(process.index)] || head == Some(&process.head)
+    }
+
     pub(crate) fn register_again(&mut self, id: ProcessId) {
         let token = self.issue_token(self.processes[id].index);
         self.apply_input(id, Input::Register(token));

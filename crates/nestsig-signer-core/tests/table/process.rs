@@ -1,6 +1,6 @@
 //! One process of a replica. It records its inputs, so that a replay of them clones its memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::LazyLock;
 
@@ -11,7 +11,7 @@ use nestsig_musig::{
 use nestsig_signer_core::table::{BindingFailure, BindingTable, EndCause, EntryId, TableOutput};
 use nestsig_signer_core::{
     Chain, Head, Incarnation, Nonce, NonceSource, SigningKey, SigningRequest, Token,
-    UnboundSignature,
+    UnboundSignature, compute_initial_head,
 };
 
 pub(crate) const SECRET_KEY: [u8; 32] = [1; 32];
@@ -85,7 +85,7 @@ pub(crate) enum Input {
         slot: u32,
         message: u8,
     },
-    /// Binds the oldest result of `Compute`.
+    /// Binds the results of `Compute`.
     Bind,
     RestartTransfer(u8),
     Checkpoint,
@@ -104,10 +104,12 @@ pub(crate) struct Process {
     inputs: Vec<Input>,
     source: NonceSource,
     pub chain: Chain<Request>,
+    /// The latest acknowledged head of `chain`.
+    pub head: Head,
     pub table: BindingTable<Request>,
     incarnations: Vec<Incarnation>,
     cached_ids: BTreeMap<u32, EntryId>,
-    unbound_signatures: VecDeque<UnboundSignature<Request>>,
+    unbound_signatures: Vec<UnboundSignature<Request>>,
     pub opened_slot: Option<u32>,
     /// Every frame that it has sent, and the index of its receiver unless it is for both peers.
     pub frames: Vec<(Option<u8>, Rc<[u8]>)>,
@@ -128,9 +130,10 @@ impl Process {
             source,
             incarnations: vec![chain.incarnation()],
             chain,
+            head: compute_initial_head(&token),
             table: BindingTable::new(table_key.clone(), index).unwrap(),
             cached_ids: BTreeMap::new(),
-            unbound_signatures: VecDeque::new(),
+            unbound_signatures: Vec::new(),
             opened_slot: None,
             frames: Vec::new(),
             releases: Vec::new(),
@@ -171,7 +174,7 @@ impl Process {
             }
             Input::Compute { slot, message } => self.compute_signature(*slot, *message),
             Input::Bind => {
-                if let Some(signature) = self.unbound_signatures.pop_front() {
+                for signature in self.unbound_signatures.drain(..) {
                     self.table.bind_signature(signature);
                 }
             }
@@ -180,6 +183,7 @@ impl Process {
             Input::Acknowledge(head) => {
                 self.chain.acknowledge_head(head, |_, _| panic!("a checkpoint has no signature"));
                 self.table.release_checkpoints(&self.chain);
+                self.head = *head;
             }
         }
         self.inputs.push(input);
@@ -188,6 +192,7 @@ impl Process {
 
     fn start_incarnation(&mut self, token: Token) {
         self.chain = self.source.start_incarnation(token);
+        self.head = compute_initial_head(&token);
         self.incarnations.push(self.chain.incarnation());
     }
 
