@@ -20,7 +20,8 @@ fn replay_first_frames(
     receiver: ProcessId,
     frame_count: usize,
 ) {
-    for (_, frame) in cluster.processes[sender].frames[..frame_count].to_vec() {
+    let frames = cluster.processes[sender].frames[..frame_count].to_vec();
+    for (_, frame) in frames {
         cluster.apply_input(receiver, Input::StartMember);
         cluster.apply_input(receiver, Input::Frame(frame));
     }
@@ -316,4 +317,22 @@ fn unconfirmed_entry_of_a_predecessor_has_another_nonce() {
     let second_a = cluster.join_process(0, [B, C]);
     assert_eq!(cluster.open_entry(second_a), Some(slot));
     assert_ne!(cluster.get_public_nonce(second_a, slot), cluster.get_public_nonce(A, slot));
+}
+
+/// The snapshot is older than a restart of all three replicas, so no running process has seen its members.
+#[test]
+fn snapshot_from_an_earlier_table_outranks_no_peer() {
+    let (mut cluster, _) = Cluster::start_with_entry();
+    for id in [A, B, C] {
+        cluster.register_again(id);
+        cluster.connect_all(&[A, B, C]);
+    }
+    let ids = [0, 1, 2].map(|index| cluster.start_process(index));
+    cluster.connect_all(&ids);
+    let slot = cluster.open_entry(ids[0]).unwrap();
+    cluster.connect_all(&ids);
+    let nonce = cluster.get_public_nonce(ids[0], slot).unwrap();
+    cluster.register_again(A);
+    cluster.connect_all(&[A, ids[1], ids[2]]);
+    assert!(cluster.get_public_nonce(A, slot) == Some(nonce), "reservation lost");
 }

@@ -31,8 +31,10 @@ struct Adversary {
 }
 
 impl Adversary {
-    const ACTIONS: [Action; 15] = [
+    const ACTIONS: [Action; 17] = [
         Self::start_duplicate,
+        Self::start_duplicate,
+        Self::replace_table,
         Self::clone_process,
         Self::end_incarnation,
         Self::fail_over,
@@ -44,9 +46,9 @@ impl Adversary {
         Self::sign_with_pair,
         Self::send_request,
         Self::run_single_steps,
-        Self::replay_frames,
+        |this| this.run_on_processes(Self::replay_frames),
         Self::forge_frames,
-        Self::send_with_losses,
+        |this| this.run_on_processes(Self::send_with_losses),
     ];
 
     /// Prefers the latest processes.
@@ -73,6 +75,11 @@ impl Adversary {
         self.choose_peers(id)
     }
 
+    fn run_on_processes(&mut self, action: fn(&mut Self, [ProcessId; 3])) {
+        let ids = self.choose_processes();
+        action(self, ids)
+    }
+
     fn choose_request(&mut self) -> (u32, u8) {
         (self.slots.choose(&mut self.rng).copied().unwrap_or(0), self.rng.random_range(X..=Y))
     }
@@ -80,10 +87,24 @@ impl Adversary {
     fn start_duplicate(&mut self) {
         if self.cluster.processes.len() < MAX_PROCESS_COUNT {
             let id = self.cluster.start_process(self.rng.random_range(0..3));
-            let [_, first, second] = self.choose_peers(id);
-            let pair_count = self.rng.random_range(0..=2);
-            self.cluster.connect_pairs(&[(id, first), (id, second)][..pair_count]);
+            let ids @ [_, first, second] = self.choose_peers(id);
+            match self.rng.random_range(0..6) {
+                0 => self.replay_frames(ids),
+                1 | 2 => self.send_with_losses(ids),
+                number => self.cluster.connect_pairs(&[(id, first), (id, second)][..number - 3]),
+            }
         }
+    }
+
+    /// Ends two incarnations at once, and repeats the reservations.
+    fn replace_table(&mut self) {
+        let ids = self.choose_processes();
+        ids[1..].iter().for_each(|id| self.cluster.register_again(*id));
+        self.cluster.connect_all(&ids);
+        for id in ids {
+            self.cluster.open_entry(id);
+        }
+        self.cluster.connect_all(&ids);
     }
 
     fn clone_process(&mut self) {
@@ -144,8 +165,11 @@ impl Adversary {
             self.cluster.sign_message(id, peer, slot, message);
         } else {
             // A hedged request, on a link that works in one direction.
-            self.cluster.bind_message(id, slot, message);
             self.cluster.bind_message(peer, slot, message);
+            if self.rng.random() {
+                self.cluster.send_frames(peer, id);
+            }
+            self.cluster.bind_message(id, slot, message);
             self.cluster.send_frames(peer, id);
             self.cluster.flush_process(id);
         }
@@ -181,8 +205,7 @@ impl Adversary {
     }
 
     /// Delivers a part of all that both peers have ever sent, to any receiver, possibly out of order.
-    fn replay_frames(&mut self) {
-        let [id, peers @ ..] = self.choose_processes();
+    fn replay_frames(&mut self, [id, peers @ ..]: [ProcessId; 3]) {
         for peer in peers {
             let frames = &self.cluster.processes[peer].frames;
             let end = self.rng.random_range(0..=frames.len());
@@ -202,7 +225,8 @@ impl Adversary {
         let ids = self.choose_processes();
         self.cluster.flush_process(ids[0]);
         let frames = &self.cluster.processes[ids[0]].frames;
-        for (_, frame) in frames[frames.len().saturating_sub(3)..].to_vec() {
+        let frames = frames[frames.len().saturating_sub(3)..].to_vec();
+        for (_, frame) in frames {
             let mut frame = frame.to_vec();
             frame[self.rng.random_range(0..2)] = self.rng.random_range(0..3);
             self.cluster.apply_input(ids[self.rng.random_range(0..2)], Input::Frame(frame.into()));
@@ -210,8 +234,7 @@ impl Adversary {
     }
 
     /// Lets both peers learn of a process and answer it, on links that lose frames.
-    fn send_with_losses(&mut self) {
-        let [id, peers @ ..] = self.choose_processes();
+    fn send_with_losses(&mut self, [id, peers @ ..]: [ProcessId; 3]) {
         for peer in peers.repeat(2) {
             self.cluster.drop_frames(peer, id);
             self.cluster.send_frames(id, peer);
@@ -273,7 +296,7 @@ fn run_adversary(seed: u64) -> Adversary {
     let Adversary { rng, cluster, slots, .. } = &mut adversary;
     if rng.random_ratio(7, 8) {
         cluster.connect_all(&[A, B, C]);
-        let has_large_table = rng.random_ratio(1, 16);
+        let has_large_table = rng.random_ratio(1, 10);
         for id in [A, rng.random_range(A..=C)] {
             slots.extend(cluster.open_entry(id));
             if has_large_table && id == A {
@@ -284,8 +307,11 @@ fn run_adversary(seed: u64) -> Adversary {
         for id in [A, B, C] {
             slots.iter().for_each(|slot| cluster.apply_input(id, Input::Fetch(*slot)));
         }
+        if rng.random() {
+            adversary.sign_with_pair();
+        }
     }
-    for _ in 0..adversary.rng.random_range(3..20) {
+    for _ in 0..adversary.rng.random_range(1..16) {
         actions.choose(&mut adversary.rng).unwrap()(&mut adversary);
     }
     adversary.request_conflicting_signatures();
