@@ -5,7 +5,7 @@ use std::iter::zip;
 use nestsig_curve::run_and_erase;
 use nestsig_musig::{Contribution, PublicKey, SignedSessions, SigningInput, sign_sessions};
 use sha2::Digest;
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::hash::{create_hasher, hash_parts};
 use crate::nonce::{DERIVED_EXTRA_INPUT, NonceOrigin};
@@ -57,6 +57,25 @@ impl<T> UnreleasedBatch<T> {
 /// ```compile_fail,E0616
 /// fn read_signature(signature: nestsig_signer_core::UnboundSignature<()>) {
 ///     let scalar = signature.scalar;
+/// }
+/// ```
+///
+/// ```compile_fail,E0308
+/// use nestsig_signer_core::{Chain, UnboundSignature};
+/// fn skip_table(chain: &mut Chain<()>, signature: UnboundSignature<()>) {
+///     let extension = chain.append_batch(signature);
+/// }
+/// ```
+///
+/// ```compile_fail,E0616
+/// fn change_binding(mut signature: nestsig_signer_core::UnboundSignature<()>) {
+///     signature.binding = [0; 32];
+/// }
+/// ```
+///
+/// ```compile_fail,E0277
+/// fn print_signature(signature: nestsig_signer_core::UnboundSignature<()>) {
+///     println!("{signature:?}");
 /// }
 /// ```
 pub struct UnboundSignature<T> {
@@ -158,7 +177,8 @@ impl SigningKey {
             }
         }
         if !derived_indexes.is_empty() {
-            move_derived_scalars(&mut signatures, &derived_indexes, &mut unbound_signatures);
+            let targets = unbound_signatures.iter_mut().map(|signature| &mut **signature.scalar);
+            move_derived_scalars(&mut signatures, &derived_indexes, targets.collect());
         }
         let digest = hasher.finalize().into();
         let batch = UnreleasedBatch { incarnation, digest, requests, signatures };
@@ -167,19 +187,22 @@ impl SigningKey {
     }
 }
 
-/// Moves the elements of `scalars` at the ascending `indexes` into `signatures`, and keeps the order of the others.
+/// Moves the elements of `scalars` at the ascending `indexes` into `targets`, and keeps the order of the others.
+// Neither generic nor inlined, so that every caller runs the code that the taint check covers.
 #[inline(never)]
-fn move_derived_scalars<T>(
+fn move_derived_scalars(
     scalars: &mut Vec<[u8; 32]>,
     indexes: &[usize],
-    signatures: &mut [UnboundSignature<T>],
+    targets: Vec<&mut [u8; 32]>,
 ) {
-    let (mut targets, mut all_indexes) = (zip(indexes, signatures).peekable(), 0..);
+    let (mut targets, mut all_indexes) = (zip(indexes, targets).peekable(), 0..);
     run_and_erase(|| {
         scalars.retain(|scalar| {
             let index = all_indexes.next();
             let target = targets.next_if(|(target_index, _)| Some(**target_index) == index);
-            target.map(|(_, signature)| **signature.scalar = *scalar).is_none()
+            target.map(|(_, target)| *target = *scalar).is_none()
         })
     });
+    // A second signature under a derived nonce reveals the key, so no copy may wait for the witness.
+    scalars.spare_capacity_mut().zeroize();
 }

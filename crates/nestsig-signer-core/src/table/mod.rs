@@ -126,6 +126,12 @@ pub enum TableOutput<T> {
 }
 
 /// One replica's copy of the table. `T` is what the caller keeps per signing request.
+///
+/// ```compile_fail,E0599
+/// fn copy_table(table: nestsig_signer_core::table::BindingTable<()>) {
+///     let copy = table.clone();
+/// }
+/// ```
 pub struct BindingTable<T> {
     key: SigningKey,
     index: u8,

@@ -2,6 +2,8 @@
 //!
 //! It calls the same machine code as a signer, so the taint check runs it on the release binaries.
 
+mod replicas;
+
 use std::iter::zip;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -16,8 +18,12 @@ use nestsig_signer_core::{
     Chain, Nonce, NonceSource, SigningKey, SigningRequest, compute_next_head,
 };
 
+use self::replicas::Replicas;
+
 /// The sessions fill one vector of the widest back end's hashes, and part of another.
 const SESSION_COUNT: usize = 18;
+/// The sessions in which the second signer has a nonce of its table of bindings.
+const DERIVED_INDEXES: [usize; 2] = [1, 16];
 const MESSAGE: &[u8] = b"nestsig self-test";
 
 /// The arguments of `self-test`.
@@ -39,7 +45,7 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
     let session_keys = derive_keys(&Vec::from_iter(selectors.iter().map(|item| (group_key, item))));
     let session_keys = session_keys.into_iter().collect::<Result<Vec<_>, _>>()?;
 
-    let [first, second] = [Signer::new(&keys[0])?, Signer::new(&keys[1])?];
+    let [first, second] = [Signer::new(&keys[0], &[])?, Signer::new(&keys[1], &DERIVED_INDEXES)?];
     let pairs: Vec<_> = zip(&first.nonces, &second.nonces)
         .map(|(first, second)| [*first.contribution(), *second.contribution()])
         .collect();
@@ -84,6 +90,7 @@ fn create_selectors(group_key: &GroupKey) -> Result<Vec<KeySelector>> {
 }
 
 struct Request {
+    index: usize,
     selector: KeySelector,
     key_path: KeyPath,
     nonce_path: Vec<u8>,
@@ -93,7 +100,7 @@ struct Request {
 
 impl SigningRequest for Request {
     fn create_input<'a>(&'a self, contribution: &'a Contribution) -> SigningInput<'a> {
-        let (Self { selector, key_path, nonce_path, hint, root_point }, digest) =
+        let (Self { selector, key_path, nonce_path, hint, root_point, .. }, digest) =
             (self, &contribution.digest);
         let session = SessionInput { key_path, selector, message: MESSAGE, nonce_path, digest };
         SigningInput {
@@ -110,16 +117,25 @@ struct Signer<'a> {
     key: &'a SigningKey,
     chain: Chain<Request>,
     nonces: Vec<Nonce>,
+    replicas: Option<Replicas<Request>>,
 }
 
 impl<'a> Signer<'a> {
-    fn new(key: &'a SigningKey) -> Result<Self> {
+    fn new(key: &'a SigningKey, derived_indexes: &[usize]) -> Result<Self> {
         let mut source = NonceSource::new(SESSION_COUNT, &*generate_seed()?)?;
-        let chain = source.start_incarnation([0; 32]);
-        let nonces = key.compute_nonces(source.draw_nonces(chain.incarnation(), SESSION_COUNT));
+        let mut chain = source.start_incarnation([0; 32]);
+        let mut nonces = key.compute_nonces(source.draw_nonces(chain.incarnation(), SESSION_COUNT));
         let count = nonces.len();
         ensure!(count == SESSION_COUNT, "generated {count} nonces, expected {SESSION_COUNT}");
-        Ok(Self { key, chain, nonces })
+        let mut replicas = None;
+        if !derived_indexes.is_empty() {
+            let replicas = replicas.insert(Replicas::start(key, &mut source, &mut chain)?);
+            let entry_ids = replicas.open_entries(derived_indexes.len())?;
+            for (&index, nonce) in zip(derived_indexes, key.derive_nonces(&entry_ids)) {
+                nonces[index] = nonce.context("a derived nonce is zero")?;
+            }
+        }
+        Ok(Self { key, chain, nonces, replicas })
     }
 
     /// Signs, and releases the signatures as if a witness had acknowledged them.
@@ -131,15 +147,17 @@ impl<'a> Signer<'a> {
         hints: &[[u8; 64]],
     ) -> Result<Vec<PartialSignature>> {
         let key_path = KeyPath::from_groups(&[group_key], self.key.public_key())?;
-        let requests =
-            zip(zip(sessions, selectors), hints).map(|((session, &selector), &hint)| Request {
+        let requests = zip(zip(sessions, selectors), hints).enumerate().map(
+            |(index, ((session, &selector), &hint))| Request {
+                index,
                 selector,
                 key_path: key_path.clone(),
                 nonce_path: session.nonce_path().to_vec(),
                 hint,
                 // Half of the sessions compute it.
                 root_point: session.root_point().filter(|_| selector.channel.unwrap_or(0) % 2 == 1),
-            });
+            },
+        );
         let tasks = zip(requests, self.nonces).collect();
         let output = self.key.sign_batch(self.chain.incarnation(), tasks);
         let failures: Vec<_> = output.failures.iter().map(|(_, failure)| failure).collect();
@@ -149,9 +167,18 @@ impl<'a> Signer<'a> {
             self.chain.append_batch(batch).map_err(|_| anyhow!("the chain refused the batch"))?;
         let head = compute_next_head(&extension.previous_head, &extension.batch_digest);
         let mut signatures = Vec::new();
-        self.chain.acknowledge_head(&head, |_, signature| signatures.push(signature.to_bytes()));
+        self.chain
+            .acknowledge_head(&head, |request, signature| signatures.push((request, signature)));
+        if let Some(replicas) = &mut self.replicas {
+            signatures
+                .extend(replicas.release_signatures(&mut self.chain, output.unbound_signatures)?);
+        }
+        signatures.sort_by_key(|(request, _)| request.index);
         let count = signatures.len();
         ensure!(count == SESSION_COUNT, "released {count} signatures, expected {SESSION_COUNT}");
-        Ok(signatures.iter().map(PartialSignature::from_bytes).collect::<Result<_, _>>()?)
+        let signatures = signatures
+            .iter()
+            .map(|(_, signature)| PartialSignature::from_bytes(&signature.to_bytes()));
+        Ok(signatures.collect::<Result<_, _>>()?)
     }
 }
