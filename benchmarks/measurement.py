@@ -19,7 +19,8 @@ MIN_SESSION_COUNT = 500_000
 MIN_DURATION_S = 20
 MAX_DURATION_S = 60
 OPTION_HELP = {
-    "rate": "sessions/s of tail-*, round-trips, audit-log, *failover, *-load and *overload",
+    "rate": "sessions/s of tail-*, round-trips, audit-log, *failover, *-load, *overload, "
+    "channel-faults and channel-site-loss",
     "link_delay_ms": "round trip of each link in tail-* and round-trips",
     "duration_s": "length of a run, unless its scenario needs a fixed one; 0 takes 20 to 60 s, "
     "enough for 500,000 sessions",

@@ -28,7 +28,7 @@ LINK_TIMEOUT_S = 5
 
 
 def send_batches(cluster: Cluster, call: str, items: list[Json]) -> list[Json]:
-    """Repeats each of `items` at the batch endpoint of `call`, and returns the final results."""
+    """Repeats each of `items` at the batch endpoint of `call`, and returns the results in order."""
     contents = json.loads(cluster.cluster_file.read_text())
     tls = ssl.create_default_context(cafile=contents["client_tls"]["ca"])
     tls.load_cert_chain(contents["client_tls"]["certificate"], contents["client_tls"]["key"])
@@ -36,16 +36,17 @@ def send_batches(cluster: Cluster, call: str, items: list[Json]) -> list[Json]:
     handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
 
     def send_batch(offset: int) -> list[Json]:
-        batch, final_results = items[offset : offset + BATCH_SIZE], []
+        batch = items[offset : offset + BATCH_SIZE]
+        results: dict[int, Json] = {}
+        indexes = list(range(len(batch)))
         for _ in range(10):
-            body = json.dumps({"nonces": batch}).encode()
+            body = json.dumps({"nonces": [batch[index] for index in indexes]}).encode()
             with urllib.request.build_opener(*handlers).open(url, body) as response:
-                results = json.load(response)["results"]
-            batch = [item for item, result in zip(batch, results, strict=True) if "error" in result]
-            final_results += [result for result in results if "error" not in result]
-            if not batch:
-                return final_results
-        raise RuntimeError(f"{len(batch)} calls of {call} keep failing: {results[0]}")
+                results.update(zip(indexes, json.load(response)["results"], strict=True))
+            indexes = [index for index in indexes if "error" in results[index]]
+            if not indexes:
+                return list(results.values())
+        raise RuntimeError(f"{len(indexes)} calls of {call} keep failing: {results[indexes[0]]}")
 
     with ThreadPoolExecutor(4) as executor:
         batches = executor.map(send_batch, range(0, len(items), BATCH_SIZE))

@@ -22,7 +22,7 @@ from pathlib import Path
 from channels import UPDATES
 from cluster import ROOT, Cluster, Json, get_role, start_cluster, wait_until_ready
 from held_rate import search_held_rate
-from measurement import PEAK_RATE, SETTINGS, measure_load, print_roles
+from measurement import SETTINGS, format_latency, measure_load, print_roles
 from namespace import run_in_namespace
 from reconciliation import RESERVATION_COUNT, read_metric, send_batches
 from tail import delay_leaves
@@ -30,10 +30,14 @@ from tail import delay_leaves
 # Fewer store witnesses have no quorum without the site that has most of them.
 LAYOUT = "--allow-counterparty --signer-replicas 3 --group-replicas 2 --coordinators 3"
 LAYOUT += " --store-witnesses 6"
+FAULTS = ("kill", "pause", "cut", "restart")
 SITE_COUNT = 3
+# A client repeats the query of an `unknown` reservation.
+MAX_QUERY_PASSES = 5
 # Longer than the timeouts of calls and of silent links.
 FAULT_DURATION_S = 4.5
 RECOVERY_DURATION_S = 1.5
+EXPECTED_REJOIN_DURATION_S = 2
 # The firewall recognizes a process's outbound connections by its group ID.
 FIRST_GROUP_ID = 50_000
 
@@ -94,10 +98,14 @@ def run_rolling_restart() -> None:
         for role, values in durations_s.items():
             print(f"  {role}: ready after {min(values):.2f} to {max(values):.2f} s")
         queries = [{"nonce_id": nonce["nonce_id"]} for nonce in nonces]
-        states = collections.Counter(
-            result["state"] for result in send_batches(cluster, "query", queries)
-        )
-        print(f"states: {dict(states)}", flush=True)
+        for _ in range(MAX_QUERY_PASSES):
+            started_at, results = time.monotonic(), send_batches(cluster, "query", queries)
+            states = collections.Counter(result["state"] for result in results)
+            print(f"{dict(states)} in {time.monotonic() - started_at:.1f} s", flush=True)
+            pairs = zip(queries, results, strict=True)
+            queries = [query for query, result in pairs if result["state"] == "unknown"]
+            if not queries:
+                break
 
 
 def list_ports(process: Json) -> list[int]:
@@ -114,9 +122,9 @@ def isolate_processes(processes: list[Json]) -> Iterator[None]:
     groups = {process["group_id"] for process in processes}
     ports = {port for process in processes for port in list_ports(process)}
     # A connection's mark is the group of its dialer.
-    rules = f"ct mark {groups} ct original proto-dst != {ports} drop;"
-    rules += f"ct mark != {groups} ct original proto-dst {ports} drop;"
-    chain = f"type filter hook input priority 0; meta l4proto != tcp accept; {rules}"
+    rules = f"ip protocol tcp ct mark {groups} ct original proto-dst != {ports} drop;"
+    rules += f"ip protocol tcp ct mark != {groups} ct original proto-dst {ports} drop;"
+    chain = f"type filter hook input priority 0; {rules}"
     subprocess.run(["nft", f"table ip cut {{ chain cut {{ {chain} }}; }}"], check=True)
     yield
     subprocess.run(["nft", "delete table ip cut"], check=True)
@@ -144,7 +152,9 @@ def kill_processes(cluster: Cluster, processes: list[Json]) -> Iterator[None]:
 
 def inject_fault(cluster: Cluster, processes: list[Json], fault: str) -> None:
     """Applies `fault`, ends it, and waits until every process is ready."""
-    if fault == "lose":
+    if fault == "restart":
+        restart_process(cluster, processes[0])
+    elif fault == "lose":
         # A machine without power does not close its connections.
         with isolate_processes(processes), kill_processes(cluster, processes):
             time.sleep(FAULT_DURATION_S)
@@ -192,7 +202,8 @@ def find_target(cluster: Cluster, target: str) -> Json:
 def measure_faults(cluster: Cluster, faults: list[tuple[str, Callable[[], list[Json]]]]) -> None:
     """Injects `faults` one after another under channel updates, and prints the effect of each."""
     periods: list[tuple[str, float, float]] = []
-    period_s = FAULT_DURATION_S + RECOVERY_DURATION_S + 2
+    period_s = FAULT_DURATION_S + RECOVERY_DURATION_S + EXPECTED_REJOIN_DURATION_S
+    duration_s = round((len(faults) + 1) * period_s)
 
     def count_sessions() -> float:
         coordinators = cluster.list_processes("coordinator")
@@ -205,24 +216,23 @@ def measure_faults(cluster: Cluster, faults: list[tuple[str, Callable[[], list[J
             time.sleep(0.05)
         started_at = time.monotonic()
         for fault, find_processes in faults:
+            if time.monotonic() - started_at + period_s > duration_s:
+                break
             time.sleep(RECOVERY_DURATION_S)
             processes, start_s = find_processes(), time.monotonic() - started_at
             inject_fault(cluster, processes, fault)
             names = describe_process(processes[0]) if len(processes) == 1 else "a site"
             periods.append((f"{fault} {names}", start_s, time.monotonic() - started_at))
 
-    duration_s = round(len(faults) * period_s) + 2
     report = measure_load(
-        "faults", cluster, PEAK_RATE, get_load_options(), duration_s, inject_faults
+        "faults", cluster, SETTINGS.rate, get_load_options(), duration_s, inject_faults
     )
+    print(f"  {len(periods)} of {len(faults)} faults fit into {duration_s} s")
     for label, start_s, end_s in periods:
         seconds = report["seconds"][int(start_s) : int(end_s + RECOVERY_DURATION_S) + 1]
-        if end_s > duration_s:
-            raise RuntimeError(f"the load ended before the recovery from: {label}")
         missed_count = sum(each["sent"] - each["signed"] + each["late"] for each in seconds)
-        p99_ms = min(max(second["p99_ms"] for second in seconds), float("1e9"))
-        recovery_s = end_s - start_s - FAULT_DURATION_S
-        print(f"  {label}: missed={missed_count} p99={p99_ms:.0f} ready={recovery_s:.1f}s")
+        p99_ms = format_latency(max(second["p99_ms"] for second in seconds))
+        print(f"  {label}: missed={missed_count} p99={p99_ms} ready={end_s - start_s:.1f}s")
 
 
 def get_load_options() -> str:
@@ -231,14 +241,14 @@ def get_load_options() -> str:
 
 
 def run_channel_faults() -> None:
-    """The busiest process of each role is killed, paused and cut off, `--repeat-count` times."""
+    """The busiest process of each role is killed, paused, cut off and restarted, at `--rate`."""
 
     def run_faults() -> None:
         targets = ("signer", "witness", "group", "store-witness", "follower", "leader")
         with start_marked_cluster() as cluster:
             faults = [
                 (fault, lambda target=target: [find_target(cluster, target)])
-                for target, fault in itertools.product(targets, ("kill", "pause", "cut"))
+                for target, fault in itertools.product(targets, FAULTS)
             ]
             measure_faults(cluster, faults * SETTINGS.repeat_count)
 
