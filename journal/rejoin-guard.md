@@ -22,8 +22,27 @@ says that it adds no safety.
 
 ## Cost
 
-Three members with one down cannot readmit a second one. This cannot be avoided: the two running
+Three members with one down cannot readmit a second one by themselves: the two running
 members see exactly what B and C see in the scenario above.
+
+## Rejoining through the store's witnesses
+
+A tester lost a site and restarted the rest, and the store waited for an operator. The [witnesses](store-witnesses.md) see the difference that B and C cannot.
+Clients are safe with any rule here, because the witnesses confirm one history only. The question is which rule avoids both the wait and a fork, which stops members.
+
+| Option | Why not, or why |
+|---|---|
+| Five members | They survive one down and a restart. But three sites hold 2, 2 and 1, and after a lost site a restart of the rest needs all five again. |
+| Drop the guard, and rely on the witnesses | Every old disk beside a lagging peer would fork the store. |
+| Go on if *any* reachable log has the witnesses' head | It admits an empty or old disk. A member that crashed under load has nearly always committed an entry that nobody confirmed, so its return would stop members. |
+| Go on if the member's *own* log has that head | Chosen. An old disk passes only if nothing was confirmed since its copy. |
+
+The rule applies only after 2 s, when a majority answers and none of it has a leader, so the other floors keep their stronger promise wherever they exist.
+Its price: a follower that lagged when all three lost power still waits for the third. After the loss of a site, every commit is on both survivors.
+
+The model has 306,259 states with one election and one restart. No committed entry is lost unless a disk is old, and then no witnessed one. Without the check of the head, it
+loses a witnessed entry. It also finds that an old disk can lose an entry that is committed but not witnessed, so the manual says so.
+The simulated coordinators lose a member, and restart one and then both others under load. All 16 seeds failed before the change.
 
 ## Evidence
 

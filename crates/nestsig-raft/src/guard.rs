@@ -12,18 +12,22 @@ use tokio::time::Instant;
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
 use crate::log_copy::can_copy_entries;
+use crate::member::Member;
 use crate::network::message::{ConsensusState, Operation, Phase, Status};
 use crate::network::peers::{Peers, Poll};
+use crate::quorum_read::has_heads;
 use crate::replica::Replica;
 use crate::router::Router;
 use crate::runtime::generate_random_number;
-use crate::storage::StoreId;
-use crate::types::{LogId, Vote};
+use crate::storage::{Storage, StoreId};
+use crate::types::{LogId, Vote, is_quorum};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a member waits for all others, before the store's witnesses may stand in for a missing one.
+const MISSING_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The number of terms among which a stopped store chooses its next one.
 const RANDOM_TERM_COUNT: u64 = 1 << 24;
 
@@ -36,6 +40,8 @@ pub(crate) struct Floor {
     pub(crate) log_id: Option<LogId>,
     /// Whether no member that holds `log_id` was running Raft.
     pub(crate) is_store_stopped: bool,
+    /// Whether a member has not answered, so that `vote` may be too low.
+    pub(crate) lacks_member: bool,
 }
 
 impl Floor {
@@ -46,34 +52,74 @@ impl Floor {
             && disk.state.vote >= stopped.state.vote
             && disk.state.last_log_id >= stopped.state.last_log_id;
         let store_id = stopped.store_id.filter(|_| is_complete)?;
-        Some(Self { store_id, vote: None, log_id: stopped.applied_log_id, is_store_stopped: false })
+        Some(Self {
+            store_id,
+            vote: None,
+            log_id: stopped.applied_log_id,
+            is_store_stopped: false,
+            lacks_member: false,
+        })
     }
 
     /// Returns the vote with which the member `member_id` starts Raft.
     pub(crate) fn select_vote(&self, member_id: MemberId, disk: &ConsensusState) -> Option<Vote> {
         let vote = select_greater_vote(disk.vote, self.vote)?;
-        let term_increment = if self.is_store_stopped && disk.last_log_id >= self.log_id {
-            // If every polled disk is old, the store has already used the following terms.
-            1 + generate_random_number() % RANDOM_TERM_COUNT
-        } else if vote.leader_id.node_id == member_id && Some(vote) != disk.vote {
-            // The disk lacks a leadership of this member, so that term must not resume.
-            1
-        } else {
-            return Some(vote);
-        };
+        let term_increment =
+            if self.lacks_member || self.is_store_stopped && disk.last_log_id >= self.log_id {
+                // If every polled disk is old, the store has already used the following terms.
+                1 + generate_random_number() % RANDOM_TERM_COUNT
+            } else if vote.leader_id.node_id == member_id && Some(vote) != disk.vote {
+                // The disk lacks a leadership of this member, so that term must not resume.
+                1
+            } else {
+                return Some(vote);
+            };
         Some(Vote::new(vote.leader_id.term.saturating_add(term_increment), member_id))
     }
 }
 
-/// Waits for a floor from a quorum of the other members, or else from all members.
+/// Waits for a floor from a quorum of the other members, from all members, or else from a quorum and the witnesses.
 ///
 /// The caller must not process any Raft message until this returns.
-pub(crate) async fn obtain_floor(peers: &Peers, router: &Router) -> Floor {
+pub(crate) async fn obtain_floor(member: &Member, storage: &Storage) -> Floor {
     tokio::select! {
         biased;
-        floor = commit_barrier(router) => floor,
-        floor = poll_until_complete(peers) => floor,
+        floor = commit_barrier(&member.router) => floor,
+        floor = poll_until_complete(&member.peers) => floor,
+        floor = poll_with_witnesses(member, storage) => floor,
     }
+}
+
+/// Recovers when a member is gone, and the others have no leader without this one. Its disk must have what the
+/// store's witnesses hold, and so every commit that has been answered.
+async fn poll_with_witnesses(member: &Member, storage: &Storage) -> Floor {
+    let timeout = tokio::time::sleep(MISSING_MEMBER_TIMEOUT);
+    let (mut poll, ()) = tokio::join!(member.peers.poll_members(), timeout);
+    loop {
+        let heads = member.witnessed_heads.lock().clone().filter(|heads| !heads.is_empty());
+        if let Some(floor) = poll.ok().and_then(compute_partial_floor)
+            && let Some(heads) = heads
+            && has_heads(storage.clone(), heads).await.is_ok_and(|has_heads| has_heads)
+        {
+            tracing::warn!(
+                "rejoining without all members, with every commit that the witnesses hold"
+            );
+            return floor;
+        }
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+        poll = member.peers.poll_members().await;
+    }
+}
+
+/// Returns the floor of the members that have answered, if they are a majority and none of them has a leader.
+fn compute_partial_floor(mut poll: Poll) -> Option<Floor> {
+    let required_count = poll.statuses.len();
+    poll.statuses.retain(|_, status| status.is_ok());
+    let is_sufficient = (required_count / 2 + 1..required_count).contains(&poll.statuses.len())
+        && is_quorum(&poll.latest.state.membership, |id| poll.statuses.contains_key(&id))
+        && poll.statuses.values().flatten().all(|status| !status.phase.is_ready());
+    let floor = compute_floor(poll).ok().filter(|_| is_sufficient)?;
+    Some(Floor { lacks_member: true, ..floor })
 }
 
 /// Polls again while the replica is below its floor. The floor may be an uncommitted entry whose
@@ -117,6 +163,7 @@ async fn commit_barrier(router: &Router) -> Floor {
                 vote: Some(vote),
                 log_id: Some(log_id),
                 is_store_stopped: false,
+                lacks_member: false,
             };
         }
     }
@@ -187,7 +234,7 @@ fn compute_floor(Poll { latest, statuses }: Poll) -> Result<Floor> {
              lost; restore a directory, or accept the loss with `nestsig store recover`"
         )));
     }
-    Ok(Floor { store_id, vote, log_id, is_store_stopped })
+    Ok(Floor { store_id, vote, log_id, is_store_stopped, lacks_member: false })
 }
 
 /// Fails if both IDs are known and differ.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use nestsig_chain::Heads;
 use nestsig_store::{StatusExchange, StoreMetrics};
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, RwLock};
@@ -51,6 +52,8 @@ pub(crate) struct Member {
     pub(crate) statuses: StatusExchange,
     /// Whether the replica is current and in a working quorum, or was within an election timeout.
     pub(crate) is_ready: watch::Sender<bool>,
+    /// The latest heads that a quorum of the store's witnesses has returned to this process.
+    pub(crate) witnessed_heads: Mutex<Option<Heads>>,
     disk: Arc<dyn Disk>,
     state: RwLock<State>,
     /// The storage while it is open, with its floor once it has one, even if Raft has stopped.
@@ -77,6 +80,7 @@ impl Member {
             metrics: Arc::default(),
             statuses: StatusExchange::default(),
             is_ready: watch::Sender::new(false),
+            witnessed_heads: Mutex::default(),
             disk,
             state: RwLock::new(State::Closed),
             storage: Mutex::default(),
@@ -314,7 +318,13 @@ impl Member {
         self.peers.set_membership(&status.state.membership);
         #[cfg(test)]
         if let Some(store_id) = status.store_id.filter(|_| self.config.is_guard_disabled) {
-            return Ok(Floor { store_id, vote: None, log_id: None, is_store_stopped: false });
+            return Ok(Floor {
+                store_id,
+                vote: None,
+                log_id: None,
+                is_store_stopped: false,
+                lacks_member: false,
+            });
         }
         let stopped_status = self.stopped_status.lock().clone();
         if let Some(floor) =
@@ -323,7 +333,7 @@ impl Member {
             tracing::info!("rejoining the store with a disk that has lost nothing");
             return Ok(floor);
         }
-        let floor = Box::pin(guard::obtain_floor(&self.peers, &self.router)).await;
+        let floor = Box::pin(guard::obtain_floor(self, storage)).await;
         guard::check_store_id(status.store_id, Some(floor.store_id))?;
         if status.store_id.is_none() {
             let state_machine = storage.state_machine.clone();

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use nestsig_chain::Heads;
 use nestsig_store::{Read, StoreError};
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,15 @@ pub(crate) async fn read_view(
     let applied_log_id = state_machine.get_applied_log_id();
     let snapshot = state_machine.read_snapshot(read.keys, read.since).await?;
     Ok(DiskView { floor_log_id, applied_log_id, snapshot, log })
+}
+
+/// Returns whether the applied chain of `storage`, or its log, has `heads`.
+pub(crate) async fn has_heads(storage: Storage, heads: Heads) -> Result<bool> {
+    let read = ReadOperation { keys: Vec::new(), since: heads.clone() };
+    let DiskView { snapshot, applied_log_id, log, .. } = read_view(storage, None, read).await?;
+    let witnessed = std::slice::from_ref(&heads);
+    let snapshot = extend_snapshot(snapshot, &[], applied_log_id, &log.commands, witnessed);
+    Ok(snapshot.is_ok_and(|snapshot| snapshot.chain.contains(&heads)))
 }
 
 fn scan_log(storage: &Storage, keys: &[Bytes]) -> Result<LogView> {

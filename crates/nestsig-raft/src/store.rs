@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use nestsig_chain::Heads;
 use nestsig_store::{
     Consistency, PeerView, Read, RecordStore, StoreError, StoreMetrics, Write, validate_keys,
 };
@@ -182,6 +183,10 @@ impl RecordStore for ReplicatedStore {
                 .member
                 .get_replica()
                 .is_ok_and(|replica| replica.state_machine.has_unreadable_records())
+    }
+
+    fn report_witnessed_heads(&self, heads: Option<Heads>) {
+        *self.member.witnessed_heads.lock() = heads;
     }
 
     fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {

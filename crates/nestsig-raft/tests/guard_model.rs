@@ -11,6 +11,7 @@ use foldhash::quality::FixedState;
 
 const MEMBER_COUNT: usize = 3;
 const MAX_LOG_LENGTH: usize = 8;
+const RANDOM_TERM_INCREMENT: usize = 8;
 const ALL_MEMBERS: MemberSet = 0b111;
 
 /// One bit for each member.
@@ -117,6 +118,10 @@ struct State {
     /// A follower, and a leader's log that is on its way there with the notice that it is synced.
     sync_notice: Option<(u8, Log)>,
     committed: Log,
+    /// What the store's witnesses hold, if the model has them.
+    witnessed: Option<Log>,
+    /// What they held when a member with an old disk first rejoined through them. Only later entries may be lost.
+    protected: Option<Log>,
     has_conflict: bool,
     next_serial: u8,
     budget: Budget,
@@ -128,6 +133,9 @@ enum PlantedBug {
     FloorLacksLogId,
     PollOmitsConfiguredMembers,
     SyncNoticeSurvivesPoll,
+    WitnessedEntriesAreNotRequired,
+    /// No bug of the code: it shows that the witnesses protect no entry that they lack.
+    UnwitnessedEntriesAreProtected,
 }
 
 impl State {
@@ -144,6 +152,8 @@ impl State {
             members,
             sync_notice: None,
             committed: log,
+            witnessed: None,
+            protected: None,
             has_conflict: false,
             next_serial: 1,
             budget,
@@ -160,7 +170,8 @@ impl State {
 
     fn commit_log(&mut self, log: Log) {
         if !self.committed.starts_with(&log) {
-            self.has_conflict |= !log.starts_with(&self.committed);
+            let required = self.protected.unwrap_or(self.committed);
+            self.has_conflict |= !log.starts_with(&required) && !required.starts_with(&log);
             self.committed = log;
         }
     }
@@ -223,6 +234,9 @@ impl Steps {
                 }
                 Role::Rejoining(poll) => self.add_guard_steps(id, poll),
             }
+        }
+        if self.state.witnessed.is_some_and(|log| self.state.committed.starts_with(&log)) {
+            self.add_step(|state| state.witnessed = Some(state.committed));
         }
         if let Some((id, log)) = self.state.sync_notice
             && self.state.members[usize::from(id)].vote == log.get_last_entry().vote
@@ -365,6 +379,7 @@ impl Steps {
                 }
             });
         }
+        self.add_witnessed_rejoin(id, poll);
         let needs_all = bug != Some(PlantedBug::PollOmitsConfiguredMembers);
         let required = if needs_all { ALL_MEMBERS } else { poll.voters };
         if poll.voters != 0 && required & !(poll.respondents | 1 << id) == 0 {
@@ -374,6 +389,28 @@ impl Steps {
                     state.members[id].role =
                         Role::Rejoining(Poll { is_second_round: true, respondents: 0, ..poll })
                 }
+            });
+        }
+    }
+
+    /// One peer has answered. The model also lets that be a leader or its follower, which the code does not.
+    fn add_witnessed_rejoin(&mut self, id: usize, poll: Poll) {
+        let (Some(witnessed), member, bug) =
+            (self.state.witnessed, self.state.members[id], self.bug)
+        else {
+            return;
+        };
+        let has_entries = member.log.starts_with(&witnessed)
+            || bug == Some(PlantedBug::WitnessedEntriesAreNotRequired);
+        if has_entries && poll.respondents.count_ones() == 1 && poll.voters == ALL_MEMBERS {
+            // A random term exceeds those of all elections.
+            let term = usize::from(poll.vote) / MEMBER_COUNT + RANDOM_TERM_INCREMENT;
+            self.add_step(|state| {
+                if member.is_stale && bug != Some(PlantedBug::UnwitnessedEntriesAreProtected) {
+                    state.protected.get_or_insert(witnessed);
+                }
+                state.members[id].vote = (term * MEMBER_COUNT + id) as Vote;
+                state.members[id].leave_guard(id, poll.vote, poll.log_id, bug);
             });
         }
     }
@@ -423,6 +460,17 @@ fn growth_from_one_member_loses_no_committed_entry() {
     println!("{} states", search_states(create_initial_states()[1], None).unwrap());
 }
 
+fn create_witnessed_state() -> State {
+    let [state, _] = create_initial_states();
+    State { witnessed: Some(state.committed), ..state }
+}
+
+/// Unless a disk is old, it loses no committed entry either.
+#[test]
+fn three_members_that_rejoin_through_the_witnesses_lose_no_witnessed_entry() {
+    println!("{} states", search_states(create_witnessed_state(), None).unwrap());
+}
+
 #[test]
 fn each_planted_bug_loses_a_committed_entry() {
     let [three_members, one_member] = create_initial_states();
@@ -431,6 +479,8 @@ fn each_planted_bug_loses_a_committed_entry() {
         (three_members, PlantedBug::FloorLacksLogId),
         (three_members, PlantedBug::SyncNoticeSurvivesPoll),
         (one_member, PlantedBug::PollOmitsConfiguredMembers),
+        (create_witnessed_state(), PlantedBug::WitnessedEntriesAreNotRequired),
+        (create_witnessed_state(), PlantedBug::UnwitnessedEntriesAreProtected),
     ] {
         assert!(search_states(initial_state, Some(bug)).is_err(), "{bug:?}");
     }

@@ -206,11 +206,13 @@ impl StoreAdapter {
             let exchange_states = move |machine: &mut Coordinator, _| {
                 machine.set_store_ready(is_ready);
                 machine.set_store_read_only(is_read_only);
-                (machine.is_store_witnessed(), machine.get_store_status().state)
+                let status = machine.get_store_status();
+                (machine.is_store_witnessed(), status.find_latest_heads(), status.state)
             };
-            let (is_witnessed, state) =
+            let (is_witnessed, heads, state) =
                 handle.call_machine(exchange_states).await.unwrap_or_default();
             self.is_witnessed.store(is_witnessed, Ordering::Relaxed);
+            self.store.report_witnessed_heads(heads);
             // Calls wait for a check, so clients need not avoid a coordinator that has just started.
             let is_usable = is_ready && (is_witnessed || state == StoreState::Unchecked);
             if was_usable.replace(is_usable) != Some(is_usable) {

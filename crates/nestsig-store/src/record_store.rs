@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use nestsig_chain::Heads;
 
 use crate::{PeerView, Read, Request, Response, Snapshot, StoreError, StoreMetrics, Values, Write};
 
@@ -108,6 +109,10 @@ pub trait RecordStore: Send + Sync + 'static {
     /// Reports, about once a second, that the witnesses refuse the records behind this store. One that
     /// knows other servers then tries the next. Does not block.
     fn report_refusal(&self) {}
+
+    /// Reports the latest heads among the replies of a quorum of witnesses, or that there is no such quorum. A
+    /// replicated store can tell from them that its disk has every confirmed commit. Does not block.
+    fn report_witnessed_heads(&self, _heads: Option<Heads>) {}
 
     /// Sends `payload`, of at most [`MAX_STATUS_BYTES`](crate::MAX_STATUS_BYTES), to the other
     /// coordinators of this store, at most once. Does not block.

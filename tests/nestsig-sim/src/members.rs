@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nestsig_chain::Heads;
 use nestsig_store::{Request, Response, StoreError};
 
 use crate::Simulation;
@@ -44,6 +45,9 @@ pub trait StoreMembers {
 
     /// Returns whether the member `index` expects writes, and reads, to succeed.
     fn get_readiness(&self, index: usize) -> (bool, bool);
+
+    /// Passes `heads` to [`RecordStore::report_witnessed_heads`](nestsig_store::RecordStore::report_witnessed_heads) of the member `index`.
+    fn report_witnessed_heads(&self, index: usize, heads: Option<Heads>);
 
     /// Copies every disk at once, and returns the index of that snapshot. Snapshot 0 has empty disks.
     fn take_snapshot(&mut self) -> usize;
@@ -98,10 +102,14 @@ impl Simulation {
         self.schedule_member_poll();
     }
 
-    /// Tells each coordinator whether its member is ready, and reschedules itself.
+    /// Tells each coordinator whether its member is ready, and the member what the witnesses hold, and reschedules itself.
     pub(crate) fn forward_member_readiness(&mut self) {
         for id in self.list_coordinators() {
             let replica = self.processes[id].replica;
+            let status =
+                self.processes[id].driver.as_ref().and_then(|driver| driver.get_store_status());
+            let heads = status.and_then(|status| status.find_latest_heads());
+            self.advance_members().report_witnessed_heads(replica, heads);
             let readiness @ (is_ready, is_readable) = self.advance_members().get_readiness(replica);
             if self.get_adapter().readiness.insert(id, readiness) != Some(readiness) {
                 self.deliver_input(id, Input::SetStoreReady(is_ready));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nestsig_chain::{Checkpoint, Settings};
+use nestsig_chain::{Checkpoint, Heads, Settings};
 use nestsig_store::Horizon;
 
 /// Whether the store's answers count.
@@ -50,4 +50,13 @@ pub struct StoreStatus {
     pub witnessed: Vec<Checkpoint>,
     /// Whether a quorum of the configured witnesses is connected and has replied.
     pub has_configured_quorum: bool,
+}
+
+impl StoreStatus {
+    /// Returns the heads of the witness that is furthest ahead, if a quorum has replied.
+    pub fn find_latest_heads(&self) -> Option<Heads> {
+        let checkpoints = self.witnessed.iter().filter(|_| self.has_configured_quorum);
+        let latest = checkpoints.max_by_key(|checkpoint| checkpoint.get_position())?;
+        Some(latest.heads.clone())
+    }
 }

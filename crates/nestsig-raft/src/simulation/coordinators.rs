@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use nestsig_chain::Heads;
 use nestsig_sim::{MemberFault, Options, StoreMembers, run_seed, run_seeds};
 use nestsig_store::{RecordStore, Request, Response, StoreError};
 
@@ -79,6 +80,12 @@ impl StoreMembers for Members {
                 (member.store.is_ready(), member.store.is_readable())
             })
         })
+    }
+
+    fn report_witnessed_heads(&self, index: usize, heads: Option<Heads>) {
+        if let Some(member) = self.with_cluster(|cluster| cluster.get_running(index as u64)) {
+            member.store.report_witnessed_heads(heads);
+        }
     }
 
     fn take_snapshot(&mut self) -> usize {

@@ -185,6 +185,23 @@ async fn empty_disk_loses_no_signature() {
 }
 
 #[tokio::test]
+async fn two_members_restart_while_the_third_is_gone() {
+    let mut cluster = start_coordinators(3).await;
+    let mut signed = sign_sessions(&cluster).await;
+    cluster.kill_process(COORDINATOR, 2).await.unwrap();
+    for replicas in [&[0][..], &[0, 1]] {
+        signed.extend(sign_sessions(&cluster).await);
+        for &replica in replicas {
+            cluster.kill_process(COORDINATOR, replica).await.unwrap();
+        }
+        replicas.iter().for_each(|replica| cluster.start_process(COORDINATOR, *replica).unwrap());
+        check_repeats(&cluster, &[0, 1], &signed).await;
+    }
+    cluster.start_process(COORDINATOR, 2).unwrap();
+    check_repeats(&cluster, &[0, 1, 2], &signed).await;
+}
+
+#[tokio::test]
 async fn dead_member_is_replaced_under_load() {
     let cluster = start_coordinators(4).await;
     // Coordinator 3 becomes the new machine.

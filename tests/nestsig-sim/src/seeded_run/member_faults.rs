@@ -22,6 +22,7 @@ impl Simulation {
         self.start_wall_clock();
         self.run_member_faults();
         self.run_cluster_rollback();
+        self.run_lost_site();
     }
 
     /// The checkers hold under overlapping faults of members, coordinators and the store's witnesses. Only one
@@ -91,6 +92,35 @@ impl Simulation {
         self.clear_faults(COORDINATOR, index);
     }
 
+    /// While one member is gone, the others restart and go on. With an old disk one of them must wait, so that the store
+    /// is intact when the third returns.
+    fn run_lost_site(&mut self) {
+        let (lost_index, first_index) = (self.rng.random_range(0..MEMBER_COUNT), self.calls.len());
+        let survivors = [1, 2].map(|offset| (lost_index + offset) % MEMBER_COUNT);
+        let old_index = self.advance_members().take_snapshot();
+        self.start_member_fault(lost_index, MemberFault::PowerLoss);
+        for restarted_count in [1, 2] {
+            self.wait_until_members_sign(survivors);
+            let restarted = &survivors[..restarted_count];
+            let delay = self.draw_delay(POLL_INTERVAL);
+            self.run_load(4 * CALLS_PER_S, delay, |simulation| _ = simulation.submit_random_call());
+            restarted
+                .iter()
+                .for_each(|index| self.start_member_fault(*index, MemberFault::PowerLoss));
+            restarted.iter().for_each(|index| self.end_member_faults(*index));
+        }
+        self.wait_until_members_sign(survivors);
+
+        self.start_member_fault(survivors[0], MemberFault::RestoredDisk(old_index));
+        self.end_member_faults(survivors[0]);
+        self.run_for(FAULT_DURATION);
+        let (is_ready, _) = self.advance_members().get_readiness(survivors[0]);
+        assert!(!is_ready, "promise 3: a member with an old disk has rejoined through one peer");
+        self.end_member_faults(lost_index);
+        self.wait_until_signing();
+        self.look_up_ids(first_index);
+    }
+
     /// Returns every member to one snapshot, which the rejoin guard cannot notice. The witnesses must refuse it,
     /// and accept the current disks again.
     fn run_cluster_rollback(&mut self) {
@@ -124,8 +154,12 @@ impl Simulation {
 
     /// Runs until every coordinator has signed a new session.
     fn wait_until_signing(&mut self) {
+        self.wait_until_members_sign(0..MEMBER_COUNT);
+    }
+
+    fn wait_until_members_sign(&mut self, indexes: impl IntoIterator<Item = usize>) {
         let deadline = self.now + RECOVERY_TIMEOUT;
-        for replica in 0..MEMBER_COUNT {
+        for replica in indexes {
             loop {
                 let call = self.create_new_session();
                 let index = self.submit_to_replica(replica, call);
