@@ -47,7 +47,6 @@ All writes are merges, so no code path can move an entry backwards. [Testing the
 
 | Specification | Code | Reason |
 |---|---|---|
-| A member's counter is the Unix time. | It is one above the highest known. | Safety never depended on the clock, and the core has none. A restarted replica is outranked once, which costs a round trip and 10 ms. |
 | An outranked replica with a table stays out until it restarts. | It starts a new member. | Frames go only to the dialed address, so a replaced process hears nothing more and cannot compete. A restored replica would otherwise have needed an operator. |
 | Every new member registers at its witness again. | It continues the chain. | Ending the incarnation would drop the pooled nonces at each start. Stale nonces are stopped by their names. |
 | Trees with several parents get local nonces. | The entry names its parent. | Each replica files it under that parent, with the existing checks. |
@@ -62,6 +61,9 @@ Each replica gives every entry a nonce ID at once, so quotas, cancellations and 
 from a page, or every reconciliation would carry each entry three times.
 
 A replica that loses its witness refuses reservations for 1 s before it issues local ones. Otherwise the requests in transit would get nonces that a later restart loses.
+
+A wrong guess: the first version had no clock, since safety needs none, and took a counter one above the highest known. A model reader showed that counters then restart with
+all three replicas, so one older snapshot outranks the other two and loses the table. Counters now start at the Unix time.
 
 ## What the simulator found
 

@@ -105,6 +105,7 @@ impl Replica {
             witnesses: vec![WitnessAddress { name: "w".into(), address: "w".into(), pin: [0; 32] }],
             host_id: None,
             replication: Some(ReplicationSettings {
+                start_time: std::time::Duration::ZERO,
                 index: 0,
                 peer_addresses: ["1".into(), "2".into()],
             }),

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use nestsig_config::{HexBytes, ReplicationConfig, SignerConfig};
 use nestsig_node::signer::{ReplicationSettings, Signer};
@@ -68,5 +69,6 @@ impl Replication {
 fn convert_replication(config: &ReplicationConfig) -> ReplicationSettings {
     let addresses = Vec::from_iter(config.iter_peers().map(|peer| peer.address.as_str().into()));
     let peer_addresses = addresses.try_into().expect("a valid table has two other replicas");
-    ReplicationSettings { index: config.index, peer_addresses }
+    let start_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+    ReplicationSettings { index: config.index, peer_addresses, start_time }
 }

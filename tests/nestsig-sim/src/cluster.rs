@@ -219,7 +219,7 @@ impl Cluster {
             witness_addresses.rotate_left(replica);
             let peers = [[1, 2], [0, 2], [0, 1]][replica];
             let peer_addresses = peers.map(|peer| format_address(name, peer).into());
-            ReplicationSettings { index: replica as u8, peer_addresses }
+            ReplicationSettings { index: replica as u8, peer_addresses, start_time: Duration::ZERO }
         });
         let witnesses = witness_addresses.into_iter().map(|address| WitnessAddress {
             name: WITNESS.into(),

@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use nestsig_wire::listing::Label;
 use nestsig_signer_core::table::EntryId;
+use nestsig_wire::listing::Label;
 use nestsig_wire::reservation_id::get_attempt_number;
 use nestsig_wire::{AttemptId, NonceId};
 use slab::Slab;

@@ -22,7 +22,11 @@ impl Replicas {
         let networks = [0, 1, 2].map(|index| {
             let peer_addresses =
                 [["1", "2"], ["0", "2"], ["0", "1"]][usize::from(index)].map(Into::into);
-            let settings = ReplicationSettings { index, peer_addresses };
+            let settings = ReplicationSettings {
+                index,
+                peer_addresses,
+                start_time: std::time::Duration::ZERO,
+            };
             let mut network = Network::start_with_settings(now, None, Some(settings));
             network.connect_witness(0);
             network.connect_witness(1);

@@ -142,10 +142,13 @@ pub struct BindingTable<T> {
 
 impl<T> BindingTable<T> {
     /// Creates a replica without a member. Returns `None` unless `index` is below [`REPLICA_COUNT`].
-    pub fn new(key: SigningKey, index: u8) -> Option<Self> {
-        let (members, outputs) = (Members::default(), Outputs::new());
-        let table = Self { key, index, members, member: None, outputs };
-        (usize::from(index) < REPLICA_COUNT).then_some(table)
+    ///
+    /// Its members' counters exceed `start_time`, a clock's reading. Safety does not depend on that clock, but without it a
+    /// snapshot from before a restart of all replicas would outrank them.
+    pub fn new(key: SigningKey, index: u8, start_time: u64) -> Option<Self> {
+        let mut members = Members::default();
+        *members.get_mut(usize::from(index))?.first_chunk_mut()? = start_time.to_be_bytes();
+        Some(Self { key, index, members, member: None, outputs: Outputs::new() })
     }
 
     /// Starts a member whose frames `chain` witnesses, unless there is one or the counter is exhausted.

@@ -29,6 +29,8 @@ pub(crate) const ENTRIES_PER_FRAME: usize = 245;
 pub(crate) struct Cluster {
     seed: u64,
     random_count: u64,
+    /// The start time of new processes. It stands still unless a test sets it, so that counters collide.
+    pub(crate) clock: u64,
     pub processes: Vec<Process>,
     /// By index. A dishonest witness acknowledges every extension, and always issues the same token.
     pub is_witness_dishonest: [bool; 3],
@@ -73,7 +75,7 @@ impl Cluster {
 
     pub(crate) fn start_process(&mut self, index: u8) -> ProcessId {
         let (seed, token) = (self.draw_bytes(), self.issue_token(index));
-        self.processes.push(Process::new(&KEY, index, seed, token));
+        self.processes.push(Process::start_at(&KEY, index, seed, token, self.clock));
         self.processes.len() - 1
     }
 

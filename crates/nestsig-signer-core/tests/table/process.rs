@@ -101,6 +101,7 @@ pub(crate) struct Release {
 pub(crate) struct Process {
     pub index: u8,
     seed: [u8; 32],
+    start_time: u64,
     inputs: Vec<Input>,
     source: NonceSource,
     pub chain: Chain<Request>,
@@ -121,6 +122,16 @@ pub(crate) struct Process {
 impl Process {
     /// Returns a process that has registered with `token`, and has no member. Its table has `table_key`.
     pub(crate) fn new(table_key: &SigningKey, index: u8, seed: [u8; 32], token: Token) -> Self {
+        Self::start_at(table_key, index, seed, token, 0)
+    }
+
+    pub(crate) fn start_at(
+        table_key: &SigningKey,
+        index: u8,
+        seed: [u8; 32],
+        token: Token,
+        start_time: u64,
+    ) -> Self {
         let mut source = NonceSource::new(1, &seed).unwrap();
         let chain = source.start_incarnation(token);
         Self {
@@ -131,7 +142,8 @@ impl Process {
             incarnations: vec![chain.incarnation()],
             chain,
             head: compute_initial_head(&token),
-            table: BindingTable::new(table_key.clone(), index).unwrap(),
+            table: BindingTable::new(table_key.clone(), index, start_time).unwrap(),
+            start_time,
             cached_ids: BTreeMap::new(),
             unbound_signatures: Vec::new(),
             opened_slot: None,
@@ -148,7 +160,13 @@ impl Process {
 
     /// Returns a copy of this process as it was after its first `input_count` inputs.
     pub(crate) fn clone_at(&self, input_count: usize) -> Self {
-        let mut clone = Self::new(&KEY, self.index, self.seed, self.incarnations[0].token());
+        let mut clone = Self::start_at(
+            &KEY,
+            self.index,
+            self.seed,
+            self.incarnations[0].token(),
+            self.start_time,
+        );
         self.inputs[..input_count].iter().for_each(|input| clone.apply_input(input.clone()));
         assert!(self.frames.starts_with(&clone.frames), "a replay has sent other frames");
         clone

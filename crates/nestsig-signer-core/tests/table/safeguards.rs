@@ -327,6 +327,7 @@ fn snapshot_from_an_earlier_table_outranks_no_peer() {
         cluster.register_again(id);
         cluster.connect_all(&[A, B, C]);
     }
+    cluster.clock = 1000;
     let ids = [0, 1, 2].map(|index| cluster.start_process(index));
     cluster.connect_all(&ids);
     let slot = cluster.open_entry(ids[0]).unwrap();

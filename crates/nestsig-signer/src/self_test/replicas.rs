@@ -19,7 +19,7 @@ impl<T> Replicas<T> {
         chain: &mut Chain<T>,
     ) -> Result<Self> {
         let tables =
-            (0..REPLICA_COUNT as u8).filter_map(|index| BindingTable::new(key.clone(), index));
+            (0..REPLICA_COUNT as u8).filter_map(|index| BindingTable::new(key.clone(), index, 0));
         let mut replicas = Self { tables: tables.collect() };
         replicas.tables.iter_mut().for_each(|table| table.start_member(chain, source));
         replicas.exchange_frames(chain)?;

@@ -40,6 +40,8 @@ pub struct ReplicationSettings {
     pub index: u8,
     /// Of the other two, in the order of their indexes.
     pub peer_addresses: [Arc<str>; 2],
+    /// The Unix time, by which this process outranks earlier ones. A wrong one costs no safety.
+    pub start_time: Duration,
 }
 
 /// The state of a replica's table.
@@ -95,12 +97,13 @@ impl Replication {
     ///
     /// If the index exceeds 2.
     pub(super) fn new(name: Arc<str>, key: SigningKey, settings: ReplicationSettings) -> Self {
-        let ReplicationSettings { index, peer_addresses } = settings;
+        let ReplicationSettings { index, peer_addresses, start_time } = settings;
         let mut links = ReplicaLinks::new(name);
         links.set_addresses(index, peer_addresses);
         Self {
             index,
-            table: BindingTable::new(key, index).expect("a replica's index is at most 2"),
+            table: BindingTable::new(key, index, start_time.as_millis() as u64)
+                .expect("a replica's index is at most 2"),
             links,
             reservations: SharedReservations::default(),
             is_joined: false,

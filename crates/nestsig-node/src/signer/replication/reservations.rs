@@ -142,7 +142,9 @@ impl Signer {
                 {
                     *payload = Payload::Nonce(nonce);
                 }
-                self.handle_fetch(now, query)
+                self.handle_fetch(now, query);
+                // A fetch may have brought a signing request.
+                self.take_parent_items(now);
             }
             ((entry_id, None), nonce) => {
                 let commits =
