@@ -114,6 +114,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [replication-simulation](replication-simulation.md) | The simulation and the model of the replicated store |
 | [secret-arithmetic-checks](secret-arithmetic-checks.md) | Taint tracking and limb bounds |
 | [secret-arithmetic-review](secret-arithmetic-review.md) | A model's review of the secret arithmetic and the signer |
+| [testing-the-table](testing-the-table.md) | A model's review of the table of bindings, its simulation and its mutations |
 | [promise-check](promise-check.md) | Independent checks of the promises, the docs and the relaxed tests |
 | [library-review](library-review.md) | A model's review of library assumptions, authorization and the public contract |
 | [independent-review](independent-review.md) | Two models' reviews: the fail-closed fixes and the fan-out; the hints, the coordinator and the transport |

@@ -63,6 +63,24 @@ fn partial_join_is_discarded_when_the_members_change() {
     assert!(!cluster.sign_message(second_a, C, slot, Y));
 }
 
+#[test]
+fn discarded_join_leaves_no_confirmation() {
+    let (mut cluster, slot) = Cluster::start_with_entry();
+    cluster.bind_message(B, slot, X);
+    let second_a = cluster.start_process(0);
+    cluster.connect_pairs(&[(second_a, B)]);
+    let second_b = cluster.join_process(1, [A, C]);
+    cluster.send_frames(C, second_a);
+    for peer in [second_b, C] {
+        cluster.send_frames(second_a, peer);
+        cluster.send_frames(peer, second_a);
+    }
+    assert!(cluster.processes[second_a].table.get_table_id().is_some());
+    cluster.bind_message(second_a, slot, X);
+    cluster.flush_process(second_a);
+    assert!(cluster.sign_message(second_b, C, slot, Y));
+}
+
 /// Returns a successor of [`A`] that has the table of [`C`]. The transfer of [`B`] is on their link.
 fn start_partial_join(cluster: &mut Cluster) -> ProcessId {
     let second_a = cluster.start_process(0);

@@ -12,6 +12,8 @@ use crate::cluster::*;
 use crate::process::{Input, PublicNonce};
 
 const MAX_PROCESS_COUNT: usize = 7;
+/// Each is the first seed that catches one of the mutations. A change of [`Adversary`] needs a new search.
+const LATE_SEEDS: [u64; 4] = [4108, 6292, 7703, 15474];
 
 fn get_seeds(default_count: u64) -> Range<u64> {
     let Ok(seeds) = std::env::var("NESTSIG_TABLE_SEEDS") else { return 0..default_count };
@@ -321,7 +323,7 @@ fn run_adversary(seed: u64) -> Adversary {
 #[test]
 fn no_nonce_signs_twice() {
     let mut counts = BTreeMap::<_, usize>::new();
-    for seed in get_seeds(3000) {
+    for seed in get_seeds(3000).chain(LATE_SEEDS) {
         let adversary = run_adversary(seed);
         let processes = &adversary.cluster.processes;
         let sum_counts = |count: fn(&_) -> usize| processes.iter().map(count).sum();
