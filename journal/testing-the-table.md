@@ -12,7 +12,7 @@ No cryptographer has reviewed it. The tests are in [`nestsig-signer-core/tests/t
 | Without a clock, the counters of member IDs started at 1 again once all three replicas had restarted together. | One replica, restored from an older snapshot, outranked both peers at once, and every reservation was lost. No nonce was reused. | `snapshot_from_an_earlier_table_outranks_no_peer` |
 | Moving derived scalars out of a batch left copies in its buffer until the witness answered. | A refused second signature reveals the key to whoever reads that memory. Found by reading. | None |
 
-The node never made the calls of the first two, but the core promises that no caller can. No execution of the protocol itself reused a nonce.
+All four are fixed. The node never made the calls of the first two, but the core promises that no caller can. No execution of the protocol itself reused a nonce.
 
 ## The departures from the specification
 

@@ -30,6 +30,8 @@ struct Adversary {
     /// The slots that it signs with.
     slots: Vec<u32>,
     clone_count: usize,
+    /// Whether new processes get start times that rise and fall. Otherwise all get the same.
+    has_clock_steps: bool,
 }
 
 impl Adversary {
@@ -88,6 +90,9 @@ impl Adversary {
 
     fn start_duplicate(&mut self) {
         if self.cluster.processes.len() < MAX_PROCESS_COUNT {
+            if self.has_clock_steps {
+                self.cluster.clock = self.rng.random_range(0..4);
+            }
             let id = self.cluster.start_process(self.rng.random_range(0..3));
             let ids @ [_, first, second] = self.choose_peers(id);
             match self.rng.random_range(0..6) {
@@ -288,13 +293,14 @@ impl Adversary {
 }
 
 /// Each seed enables its own subset of the actions, since a rare execution needs few kinds of them.
-fn run_adversary(seed: u64) -> Adversary {
+fn run_adversary(seed: u64, has_clock_steps: bool) -> Adversary {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let dishonest_ratio = *[0, 0, 1, 2].choose(&mut rng).unwrap();
     let cluster = Cluster::new(seed, [(); 3].map(|()| rng.random_ratio(dishonest_ratio, 2)));
     let mut actions = Vec::from_iter(Adversary::ACTIONS.into_iter().filter(|_| rng.random()));
     actions.push(Adversary::sign_with_pair);
-    let mut adversary = Adversary { rng, cluster, slots: Vec::new(), clone_count: 0 };
+    let mut adversary =
+        Adversary { rng, cluster, slots: Vec::new(), clone_count: 0, has_clock_steps };
     let Adversary { rng, cluster, slots, .. } = &mut adversary;
     if rng.random_ratio(7, 8) {
         cluster.connect_all(&[A, B, C]);
@@ -324,7 +330,7 @@ fn run_adversary(seed: u64) -> Adversary {
 fn no_nonce_signs_twice() {
     let mut counts = BTreeMap::<_, usize>::new();
     for seed in get_seeds(3000).chain(LATE_SEEDS) {
-        let adversary = run_adversary(seed);
+        let adversary = run_adversary(seed, false);
         let processes = &adversary.cluster.processes;
         let sum_counts = |count: fn(&_) -> usize| processes.iter().map(count).sum();
         for (name, count) in [
@@ -343,9 +349,9 @@ fn no_nonce_signs_twice() {
 }
 
 #[test]
-fn common_table_forms_again() {
+fn no_nonce_signs_twice_with_clock_steps_and_a_common_table_forms_again() {
     for seed in get_seeds(500) {
-        assert!(run_adversary(seed).recover_table(), "no common table, seed {seed}");
+        assert!(run_adversary(seed, true).recover_table(), "no common table, seed {seed}");
     }
 }
 
