@@ -49,6 +49,9 @@ the receiver's own request, and seldom lost frames during a join. A failure to r
 | 20,000 executions, after which one process of each index goes on | A common table forms and signs. |
 | 3,000 executions with an honest parent, and six successive restarts, rollbacks, witness restarts or pauses | No confirmed reservation is lost. 166,728 were live at the end. |
 
+With the clock, 45,000 executions whose start times rise and fall reused no nonce and formed a common table.
+The tests take 14 s of one core in CI.
+
 This is evidence, not proof: the simulation misses one mutation that does reuse a nonce, and the third finding came from reading.
 
 ## Mutations
