@@ -103,7 +103,11 @@ impl Signer {
             && replication.get_local_issue_time().is_none_or(|time| time <= now)
         {
             for request in std::mem::take(&mut replication.reservations.early_commits) {
-                self.start_reservation(now, request);
+                if request.deadline <= now {
+                    self.parents.drop_request(request);
+                } else {
+                    self.start_reservation(now, request);
+                }
             }
         }
     }
