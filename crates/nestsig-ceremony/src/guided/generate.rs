@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use nestsig_client::{ClusterFile, CoordinatorUrls, TreePins};
 use nestsig_config::{
     Address, AuditLogConfig, CoordinatorConfig, Enrollment, FormatVersion, GroupConfig, HexBytes,
-    KeyProtection, Name, NodeConfig, SignerConfig, StoreConfig, StoreMember, WitnessConfig,
-    encode_enrollments, files,
+    KeyProtection, Name, NodeConfig, ReplicaPeer, ReplicationConfig, SignerConfig, StoreConfig,
+    StoreMember, WitnessConfig, encode_enrollments, files,
 };
 use nestsig_musig::SecretKey;
 use serde::Serialize;
@@ -248,6 +248,7 @@ impl<'a> Generator<'a> {
         let config = SignerConfig {
             parents: self.list_parents(&instance.name),
             audit_log: Some(build_audit_log()),
+            replication: self.build_replication(instance)?,
             ..defaults::build_signer_config(
                 self.build_node(instance)?,
                 select_listen_address(&instance.get_address(0)?)?,
@@ -257,6 +258,23 @@ impl<'a> Generator<'a> {
             )
         };
         apply_settings(config, &signer.settings, SignerConfig::validate)
+    }
+
+    /// Exactly three replicas share their reservations, if the signer takes any.
+    fn build_replication(&self, instance: &Instance) -> Result<Option<ReplicationConfig>> {
+        let signer = &self.deployment.manifest.signers[&instance.name];
+        if !signer.allow_counterparty || signer.replicas.len() != ReplicationConfig::REPLICA_COUNT {
+            return Ok(None);
+        }
+        let addresses = self.list_addresses(&instance.name, 0)?;
+        let replicas = signer.replicas.iter().zip(addresses).map(|(replica, address)| {
+            let witness =
+                replica.witnesses.first().context("witnesses: expected at least 1, got 0")?;
+            Ok(ReplicaPeer { address, witness: witness.clone() })
+        });
+        let (index, replicas) =
+            (instance.replica_index.try_into()?, replicas.collect::<Result<_>>()?);
+        Ok(Some(ReplicationConfig { index, replicas }))
     }
 
     fn build_group(&self, instance: &Instance) -> Result<GroupConfig> {
@@ -399,9 +417,17 @@ fn apply_settings<C: Serialize + DeserializeOwned>(
         }
     }
     // The review shows these from the manifest's own fields.
-    for field in
-        ["policy", "witnesses", "parents", "children", "trees", "clients", "enrollments", "tls"]
-    {
+    for field in [
+        "policy",
+        "witnesses",
+        "parents",
+        "children",
+        "trees",
+        "clients",
+        "enrollments",
+        "replication",
+        "tls",
+    ] {
         ensure!(
             !settings.contains_key(field),
             "settings: `{field}` is generated, and cannot be set"

@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::exchange::{Bundle, PublicKeys, encode_json, read_json, write_json};
 use super::generate::Generator;
 use super::manifest::Instance;
-use super::merge::{apply_changes, list_changes, parse_fields};
+use super::merge::{Change, apply_changes, list_changes, parse_fields};
 use crate::file_names::{CEREMONY_STATE, CONFIG, TLS_CERTIFICATE};
 use crate::{NewCertificate, NodeDirectory};
 
@@ -61,6 +61,7 @@ pub(super) struct Installation {
     outputs: Vec<(PathBuf, String)>,
     /// One line per field that changes in an existing file.
     pub(super) descriptions: Vec<String>,
+    pub(super) needs_restart: bool,
 }
 
 impl Installation {
@@ -78,7 +79,7 @@ impl Installation {
             "the bundle has other keys for {} than that directory",
             instance.path
         );
-        let (mut outputs, mut descriptions) = (Vec::new(), Vec::new());
+        let (mut outputs, mut descriptions, mut needs_restart) = (Vec::new(), Vec::new(), false);
         for (file_name, new_text) in generator.generate_files(instance)? {
             let (path, new) = (directory.join(file_name), parse_fields(file_name, &new_text)?);
             let Some(base) = state.generated_files.insert(file_name.into(), new.clone()) else {
@@ -89,6 +90,7 @@ impl Installation {
                 let text = files::read_text(&path)?;
                 let changes =
                     list_changes(file_name, &base, &parse_fields(file_name, &text)?, &new)?;
+                needs_restart |= file_name == CONFIG && !changes.iter().all(Change::is_reloadable);
                 descriptions.extend(changes.iter().map(|change| {
                     let action = if change.value.is_null() { "remove" } else { "set" };
                     format!("{file_name}: {action} {}", change.path.join("."))
@@ -98,7 +100,7 @@ impl Installation {
             let merged = merge_file().with_context(|| format!("{}/{file_name}", instance.path))?;
             outputs.extend(merged.map(|text| (path, text)));
         }
-        Ok(Some(Self { directory, state, outputs, descriptions }))
+        Ok(Some(Self { directory, state, outputs, descriptions, needs_restart }))
     }
 
     /// The caller must have held the directory's lock since [`Self::plan`].

@@ -18,6 +18,19 @@ pub(super) struct Change {
     pub(super) value: Value,
 }
 
+impl Change {
+    /// Returns whether SIGHUP is known to apply this change of a node's configuration.
+    pub(super) fn is_reloadable(&self) -> bool {
+        matches!(
+            Vec::from_iter(self.path.iter().map(String::as_str))[..],
+            ["parents" | "children" | "trees" | "clients" | "signers" | "coordinators", ..]
+                | ["policy" | "witnesses" | "cordoned", ..]
+                | ["replication", "replicas"]
+                | ["store", "witnesses"]
+        )
+    }
+}
+
 /// Returns a file's fields. Enrollments become a table by tree.
 pub(super) fn parse_fields(file_name: &str, text: &str) -> Result<Value> {
     Ok(match file_name {

@@ -246,6 +246,7 @@ impl GuidedCeremony {
                 installation.state.confirmation_code.is_none(),
                 !installation.descriptions.is_empty(),
             );
+            let needs_restart = installation.needs_restart;
             installation
                 .complete(instance, bundle, code, create_store)
                 .with_context(|| path.clone())?;
@@ -260,6 +261,9 @@ impl GuidedCeremony {
                     lines.push(format!(
                         "Start on its host: nestsig {role} --config {path}/{CONFIG}"
                     ));
+                }
+                (true, false) if needs_restart => {
+                    lines.push(format!("Restart the process of {path}"))
                 }
                 (true, false) if has_changed => {
                     lines.push(format!("Send SIGHUP to the process of {path}"))

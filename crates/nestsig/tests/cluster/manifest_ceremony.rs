@@ -5,7 +5,7 @@ use std::fs;
 
 use nestsig_client::{Client, ClientOptions, ClusterFile, NonceState};
 use nestsig_config::{SignerConfig, files};
-use nestsig_harness::wait_until;
+use nestsig_harness::{fetch_text, wait_until};
 use serde_json::Value;
 
 use crate::support::{build_request, replace_text, sign_and_verify, wait_until_signing};
@@ -204,6 +204,18 @@ async fn added_replica_and_restored_signer_follow_the_manifest() {
     let client = ceremony.connect_and_sign("custody").await;
     ceremony.run_script("bob", &format!("kill -KILL $(cat {signer}/process.pid)"));
     wait_until_signing(&client, "custody").await;
+
+    // A third replica adds [replication] to the others, for which they need different first witnesses.
+    let third_replica = replica.replace("bob", "bob-3").replace("witness-3", "witness-1");
+    ceremony.edit_manifest(replica, &format!("{replica}, {third_replica}"));
+    ceremony.run_script("bob", "cp ../public/ceremony.toml .");
+    ceremony.assert_refused("bob", "", "`witness-3` appears twice");
+    let second_replica = "bob-2.example.com\", witnesses = [\"witness-";
+    ceremony.edit_manifest(&format!("{second_replica}3"), &format!("{second_replica}2"));
+    let output = ceremony.run_steps(0..4);
+    assert!(output.contains(&format!("Restart the process of {signer}")), "{output}");
+    assert!(output.contains(&format!("{signer}/config.toml: set replication\n")), "{output}");
+    ceremony.run_script("bob", "nestsig config check hosts/*/signer.bob/config.toml");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -234,12 +246,29 @@ async fn replicated_tree_takes_three_commands_per_owner() {
     );
     ceremony.run_script("lightning", "nestsig config check clients/channels/cluster.json; [ -s services/channel-service/tls.crt ]");
 
-    // One replica of every node fails.
+    // One replica of every node fails, and the signers' shared reservations survive.
+    for host in ceremony.run_script(".", "ls -d */hosts/*/signer.*/ | cut -d/ -f3").lines() {
+        let url = format!("http://{host}:9101/ready");
+        wait_until("the replica has the table", || async { fetch_text(&url).await.is_ok() })
+            .await
+            .unwrap();
+    }
+    let cluster =
+        ClusterFile::load(ceremony.workspace.join("lightning/clients/channels/cluster.json"));
+    let channel_client = Client::connect(&cluster.unwrap()).await.unwrap();
+    reserve_nonce(&channel_client, "shared", "custody", 1).await;
     let hosts = ceremony.hosts.iter().filter(|(name, _)| name.ends_with("-x"));
     let pid_files = Vec::from_iter(hosts.map(|(_, host)| format!("*/hosts/{host}/*/process.pid")));
     assert_eq!(pid_files.len(), 16);
     ceremony.run_script(".", &format!("kill -KILL $(cat {})", pid_files.join(" ")));
     wait_until_signing(&client, "custody").await;
+    let is_live = || async {
+        channel_client
+            .get_nonce("shared")
+            .await
+            .is_ok_and(|status| status.state() == NonceState::Live)
+    };
+    wait_until("the nonce is live", is_live).await.unwrap();
     let output = ceremony.run_script(".", "grep -rlE 'PRIVATE KEY|AGE-SECRET-KEY' public || true");
     assert_eq!(output, "");
 }
