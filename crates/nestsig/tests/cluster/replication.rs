@@ -186,7 +186,7 @@ async fn empty_disk_loses_no_signature() {
 
 #[tokio::test]
 async fn two_members_restart_while_the_third_is_gone() {
-    let mut cluster = start_coordinators(3).await;
+    let cluster = start_coordinators(3).await;
     let mut signed = sign_sessions(&cluster).await;
     cluster.kill_process(COORDINATOR, 2).await.unwrap();
     for replicas in [&[0][..], &[0, 1]] {
