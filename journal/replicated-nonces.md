@@ -65,6 +65,10 @@ A replica that loses its witness refuses reservations for 1 s before it issues l
 A wrong guess: the first version had no clock, since safety needs none, and took a counter one above the highest known. A model reader showed that counters then restart with
 all three replicas, so one older snapshot outranks the other two and loses the table. Counters now start at the Unix time.
 
+A conflict at *any* of a replica's witnesses drops its table. A second model reader showed the price: one rolled-back witness that two replicas have used loses 20 of 20 reservations.
+Sparing the table would be safe within the assumptions. But a replica cannot tell that from its own restore together with its first witness, where the conflict is the only evidence
+and the key is at stake. A witness must never be restored anyway, and a loss costs reconnections, so the table is dropped.
+
 ## What the simulator found
 
 - The first version pinged each peer every 100 ms. The simulator requires an idle cluster to do nothing, so status is now pushed, and pings only accompany frames.
