@@ -160,11 +160,17 @@ impl<T> ReservedNonces<T> {
         Some(nonce_id)
     }
 
-    /// Returns the index of the first parent with a nonce whose ID is in `nonce_ids`.
-    pub(super) fn find_parent(&self, nonce_ids: RangeInclusive<NonceId>) -> Option<usize> {
-        self.indexes
-            .iter()
-            .position(|index| index.iterate_range(nonce_ids.clone()).next().is_some())
+    /// Returns the index of a parent with a nonce whose ID is in `nonce_ids`, if possible `preferred_index`.
+    pub(super) fn find_parent(
+        &self,
+        nonce_ids: RangeInclusive<NonceId>,
+        preferred_index: usize,
+    ) -> Option<usize> {
+        std::iter::once(preferred_index).chain(0..self.indexes.len()).find(|index| {
+            self.indexes
+                .get(*index)
+                .is_some_and(|nonces| nonces.iterate_range(nonce_ids.clone()).next().is_some())
+        })
     }
 
     /// Drops the unshared values that match `predicate`, and returns the account of each.

@@ -192,3 +192,30 @@ fn restore_from_a_snapshot_erases_the_signature() {
     };
     check_each_stage(restore_signer, check_nonce_is_lost);
 }
+
+#[test]
+fn another_parent_cannot_block_a_cancellation() {
+    // A group learns the attempt IDs of its siblings in a tree, and may be a parent of their signers in another.
+    for [owner, other] in [["parent", "second-parent"], ["second-parent", "parent"]] {
+        let replicas = &mut Replicas::start();
+        let header = replicas.networks[0].create_header();
+        for (network, parent_name) in replicas.networks.iter_mut().zip([owner, other]) {
+            network.open_link(LinkId(100), parent_name);
+            network.send_records(&[ParentRecord::Commit { header, is_reserved: true }]);
+        }
+        replicas.run_for(Duration::from_millis(100));
+        let network = &mut replicas.networks[0];
+        let Some(Reply::Nonce(nonce)) = network.get_reply(header.request_id) else {
+            panic!("expected a nonce")
+        };
+        let request = network.create_sign_request(nonce, create_counterparty_selector());
+        network.send_sign_request(request.clone());
+        replicas.run_for(Duration::from_millis(100));
+        cancel_reservation(replicas, header);
+        replicas.run_for(Duration::from_millis(100));
+        let request_id = replicas.networks[0].send_repeat(&request);
+        assert_eq!(replicas.networks[0].get_reply(request_id), Some(NONCE_LOST), "{owner}");
+        let status = replicas.networks[2].signer.get_table_status().unwrap();
+        assert_eq!(status.entry_count, 1, "{owner}: the other parent's entry remains");
+    }
+}
