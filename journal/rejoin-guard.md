@@ -40,9 +40,9 @@ Clients are safe with any rule here, because the witnesses confirm one history o
 The rule applies only after 2 s, when a majority answers and none of it has a leader, so the other floors keep their stronger promise wherever they exist.
 Its price: a follower that lagged when all three lost power still waits for the third. After the loss of a site, every commit is on both survivors.
 
-The model has 306,259 states with one election and one restart. No committed entry is lost unless a disk is old, and then no witnessed one. Without the check of the head, it
+The model has 306,259 states with one election and one restart, and 180,771,173 with two of each. No committed entry is lost unless a disk is old, and then none that the witnesses held when it rejoined. Without the check of the head, it
 loses a witnessed entry. It also finds that an old disk can lose an entry that is committed but not witnessed, so the manual says so.
-The simulated coordinators lose a member, and restart one and then both others under load. All 16 seeds failed before the change.
+The simulated coordinators lose a member, and restart one and then both others under load. All 16 seeds failed before the change, and 200 pass after it.
 
 ## Evidence
 

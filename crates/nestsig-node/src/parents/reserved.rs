@@ -1,5 +1,6 @@
 //! The table of reserved nonces.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use nestsig_signer_core::table::EntryId;

@@ -103,7 +103,7 @@ impl Simulation {
             self.wait_until_members_sign(survivors);
             let restarted = &survivors[..restarted_count];
             let delay = self.draw_delay(POLL_INTERVAL);
-            self.run_load(4 * CALLS_PER_S, delay, |simulation| _ = simulation.submit_random_call());
+            self.run_load(4 * CALLS_PER_S, delay, Self::submit_random_call);
             restarted
                 .iter()
                 .for_each(|index| self.start_member_fault(*index, MemberFault::PowerLoss));

@@ -34,5 +34,5 @@ mod stored_facts;
 mod striping;
 mod substitutes;
 mod support;
-mod unchecked_reads;
 mod tables;
+mod unchecked_reads;
