@@ -15,12 +15,13 @@ and nothing listed a client's reservations. Each session of a dead holder waited
 | `silent` is a fetch's result, and not every `unknown` | An overload also answers `unknown`, and must not make a node reconnect all of its channels. |
 | A second query follows a successful fetch | The record has the nonce IDs of the groups' first processes. After their restart the first query never reaches a signer, and that is the state in which signers are cordoned for an upgrade. |
 | The first silence in a replicated child changes no epoch | A watcher would fetch every reservation while the failover needs the capacity. |
+| A local reservation at a replicated signer is always at risk | That silence would otherwise go unnoticed, and a new reservation is safer. Signers thus send the state without a cordon, as groups do. |
 | A watcher queries a silent holder's reservations again only after a pause of 5 s | That holder's return changes the epoch. |
 | The list comes from the nodes' labels | The store's prefix also has every reservation that has ended, so a scan would grow with the history. |
 | The client library filters by state | Each state is a query with its own admission, authorization and check against pinned keys. |
 | Sessions fail early only once an outage has outlasted a whole timeout | Failing at the first verdict would record a failure for a pause of 600 ms, which waiting survives. The short fetch that remains dials the holder again. |
 
-A parent can infer a group from a state at risk without a cordon. The record has the same format and size as a signer's, and any signal that reaches the client
+A parent can infer a group from a state at risk, if the child announces neither a cordon nor replication. The record has the same format and size as a signer's, and any signal that reaches the client
 through that parent tells it as much.
 
 ## Limits

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use nestsig_musig::Contribution;
 use nestsig_signer_core::table::{EntryId, REPLICA_COUNT};
-use nestsig_wire::{AttemptId, KeyBytes};
+use nestsig_wire::{AttemptId, Capabilities, KeyBytes};
 
 use super::listing::{Issuer, LabelEntry};
 use super::{NonceTicket, Parents, Query, Request};
@@ -124,6 +124,24 @@ impl<T> Parents<T> {
     /// Returns the entries that have ended here, and that the node must close.
     pub(crate) fn drain_ended_entries(&mut self) -> impl Iterator<Item = EntryId> {
         self.reserved.ended_entries.drain(..)
+    }
+
+    /// Returns whether only this process has the nonce of `query`, and is cordoned or would share a new one.
+    pub(crate) fn is_at_risk(&self, query: &Query) -> bool {
+        self.reserved.get(&query.key).is_some_and(|entry| entry.slot.is_none())
+            && (self.is_cordoned() || self.is_replicated())
+    }
+
+    /// Like [`Self::set_replicated`]. It also tells the clients when that puts local reservations at risk.
+    pub(crate) fn set_sharing(&mut self, now: Instant, is_sharing: bool) {
+        if is_sharing && !self.is_replicated() && self.count_local_reservations() > 0 {
+            self.renew_epoch(now);
+        }
+        self.set_replicated(now, is_sharing);
+    }
+
+    fn is_replicated(&self) -> bool {
+        self.announcement.capabilities.contains(Capabilities::REPLICATED)
     }
 
     pub(crate) fn count_local_reservations(&self) -> usize {

@@ -108,7 +108,7 @@ impl Signer {
     pub(super) fn handle_query(&mut self, now: Instant, query: Query) {
         let state = match self.parents.get_queried_nonce(&query) {
             Some(payload) if !self.can_sign(now, payload) => NonceState::Unknown,
-            _ if self.parents.is_cordoned() => NonceState::AtRisk,
+            _ if self.parents.is_at_risk(&query) => NonceState::AtRisk,
             _ => NonceState::Live,
         };
         self.parents.send_nonce_state(now, query, state);

@@ -34,5 +34,6 @@ mod stored_facts;
 mod striping;
 mod substitutes;
 mod support;
+mod table_substitutes;
 mod tables;
 mod unchecked_reads;

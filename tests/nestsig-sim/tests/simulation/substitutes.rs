@@ -8,10 +8,10 @@ use nestsig_sim::{CallEntry, Capacity, ClusterSpec, Fault, Misbehavior, RecordDe
 use crate::reservations::{CHANNEL, create_reservation_call, create_reserved_session, query_state};
 use crate::support::*;
 
-const GROUPS: [&str; 4] = ["ops", "desk", "region", "team"];
-const HOLD_DURATION: Duration = Duration::from_millis(250);
+pub(crate) const GROUPS: [&str; 4] = ["ops", "desk", "region", "team"];
+pub(crate) const HOLD_DURATION: Duration = Duration::from_millis(250);
 
-fn create_replicated_spec(replica_count: usize) -> ClusterSpec {
+pub(crate) fn create_replicated_spec(replica_count: usize) -> ClusterSpec {
     let mut spec =
         GROUPS.iter().fold(create_spec(), |spec, name| spec.with_replicas(name, replica_count));
     spec.limits.max_reserved_nonces = 4096;
@@ -19,7 +19,7 @@ fn create_replicated_spec(replica_count: usize) -> ClusterSpec {
 }
 
 /// Reserves `count` nonces, and returns a session for each.
-fn create_reserved_sessions(simulation: &mut Simulation, count: usize) -> Vec<Call> {
+pub(crate) fn create_reserved_sessions(simulation: &mut Simulation, count: usize) -> Vec<Call> {
     simulation.run_for(Duration::from_secs(1));
     let mut sessions = Vec::new();
     for index in 0..count {
@@ -34,7 +34,7 @@ fn create_reserved_sessions(simulation: &mut Simulation, count: usize) -> Vec<Ca
 }
 
 /// Submits `sessions` at `rate_per_s`, and calls `inject_fault` after the first eighth. Returns the later ones.
-fn run_reserved_sessions(
+pub(crate) fn run_reserved_sessions(
     simulation: &mut Simulation,
     sessions: Vec<Call>,
     rate_per_s: u32,
@@ -54,7 +54,7 @@ fn run_reserved_sessions(
     simulation.wait_for_calls(calls).split_off(warm_up_count)
 }
 
-fn find_percentile(entries: &[CallEntry], percent: usize) -> Duration {
+pub(crate) fn find_percentile(entries: &[CallEntry], percent: usize) -> Duration {
     let mut latencies = Vec::from_iter(entries.iter().map(|entry| entry.latency));
     latencies.sort_unstable();
     latencies[(latencies.len() - 1) * percent / 100]

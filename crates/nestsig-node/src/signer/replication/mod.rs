@@ -334,7 +334,7 @@ impl Signer {
         replication.responsive_peers =
             status.map_or([false; _], |own| replication.links.find_responsive_peers(now, &own));
         self.parents.set_responsive_peers(now, replication.responsive_peers);
-        self.parents.set_replicated(now, replication.is_available());
+        self.parents.set_sharing(now, replication.is_available());
         if replication.is_available() {
             replication.unavailable_at = None;
         } else {
