@@ -20,12 +20,12 @@ MIN_DURATION_S = 20
 MAX_DURATION_S = 60
 OPTION_HELP = {
     "rate": "sessions/s of tail-*, round-trips, audit-log, *failover, *-load, *overload, "
-    "channel-faults and channel-site-loss",
+    "channel-faults, channel-site-loss and table-held-requests",
     "link_delay_ms": "round trip of each link in tail-* and round-trips",
     "duration_s": "length of a run, unless its scenario needs a fixed one; 0 takes 20 to 60 s, "
     "enough for 500,000 sessions",
     "repeat_count": "runs of each condition in tail-*, round-trips, audit-log, *-load, "
-    "channel-faults, channel-site-loss and table-cost",
+    "channel-faults, channel-site-loss, table-cost and table-held-requests",
     "first_search_rate": "sessions/s at which *held-rate* and saturation start",
     "tree": "topology and tree of rolling-restart, channel-faults, channel-site-loss and table-*",
     "channel_count": "channels in the last three of those",

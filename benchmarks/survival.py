@@ -277,6 +277,26 @@ def run_table_cost() -> None:
             print_roles(measure_load(label, cluster, options=get_load_options()))
 
 
+def run_table_held_requests() -> None:
+    """Channel updates at `--rate` with shared reservations, without and with held requests."""
+
+    def count_hedges(cluster: Cluster) -> float:
+        parents = cluster.list_processes("group") + cluster.list_processes("coordinator")
+        return sum(read_metric(each, "nestsig_substitute_requests_total") for each in parents)
+
+    def measure_hedges(label: str, cluster: Cluster) -> None:
+        initial_count = count_hedges(cluster)
+        report = measure_load(label, cluster, SETTINGS.rate, get_load_options())
+        hedge_count = count_hedges(cluster) - initial_count
+        print(f"  substitute requests per session: {hedge_count / report['sent']:.3f}", flush=True)
+
+    with start_cluster(read_topology(), LAYOUT) as cluster:
+        for _ in range(SETTINGS.repeat_count):
+            measure_hedges("no fault", cluster)
+            with delay_leaves(cluster, "hold"):
+                measure_hedges("held requests", cluster)
+
+
 def run_table_held_rate() -> None:
     """The held rate of channel updates, with local and with shared reservations."""
     for label, option in (("local", "--local-reservations"), ("shared", "")):
@@ -289,5 +309,6 @@ SCENARIOS = (
     run_channel_faults,
     run_channel_site_loss,
     run_table_cost,
+    run_table_held_requests,
     run_table_held_rate,
 )

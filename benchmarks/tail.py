@@ -103,7 +103,7 @@ def run_tail_held() -> None:
 
 
 def run_tail_reserved() -> None:
-    """Sessions with a reserved nonce, which allows no hedge, under each model."""
+    """Sessions with a reserved nonce and no replica to hedge through, under each model."""
     options = f"{format_delay_option()} --counterparty --reservations {2 * SETTINGS.rate}"
     with start_cluster(LARGE, "--allow-counterparty") as cluster:
         for model in MODELS:
