@@ -332,6 +332,7 @@ impl Dispatcher {
 
     fn handle_error(&mut self, index: usize, tag: u64, error: Error, now: Instant) {
         let Some(call) = self.calls.get_mut(&tag) else { return };
+        self.router.coordinators.record_completion(call.sent_to & (1 << index));
         call.sent_to &= !(1 << index);
         let coordinators = &mut self.router.coordinators;
         let code = error.code();
@@ -367,6 +368,7 @@ impl Dispatcher {
 
     fn remove_call(&mut self, tag: u64) -> Option<PendingCall> {
         let call = self.calls.remove(&tag)?;
+        self.router.coordinators.record_completion(call.sent_to);
         self.router.schedule.replace_wakeup(tag, call.wakeup, None);
         Some(call)
     }

@@ -4,13 +4,18 @@ use std::time::{Duration, Instant};
 
 use nestsig_proto::v1::{Call, ReplyBatch};
 
-use super::TICK_INTERVAL;
 use super::schedule::Exclusions;
+use super::{TICK_INTERVAL, TURN_LENGTH};
 use crate::backoff::Backoff;
 use crate::{Error, ErrorCode};
 
 /// A set of coordinator indexes.
 pub(super) type Mask = u32;
+
+/// A coordinator loses its turns while it has this many more pending calls than another,
+const MIN_BACKLOG: usize = 2 * TURN_LENGTH as usize;
+/// plus this part of the other's. Equally fast ones differ by less. See `journal/shedding.md`.
+const BACKLOG_DIVISOR: usize = 8;
 
 enum State {
     /// The first attempt to connect is in progress.
@@ -33,6 +38,8 @@ struct Coordinator {
     backoff: Backoff,
     /// Only a tick clears it, so a reconciliation runs between any two backoffs.
     backoff_until: Option<Instant>,
+    /// The unfinished calls that await its reply.
+    pending_count: usize,
     outbox: Vec<Call>,
     needs_heartbeat: bool,
 }
@@ -50,6 +57,7 @@ impl Coordinators {
             silence: None,
             backoff: Backoff::new(seed ^ index as u64),
             backoff_until: None,
+            pending_count: 0,
             outbox: Vec::new(),
             needs_heartbeat: false,
         });
@@ -69,6 +77,7 @@ impl Coordinators {
     pub(super) fn record_disconnection(&mut self, index: usize, error: Error) {
         let entry = &mut self.entries[index];
         (entry.state, entry.silence) = (State::Disconnected(error), None);
+        entry.pending_count = 0;
         entry.outbox.clear();
     }
 
@@ -120,9 +129,13 @@ impl Coordinators {
                 (index, (entry.backoff_until.is_some(), is_slow))
             });
         let best_rank = candidates.clone().map(|(_, rank)| rank).min()?;
-        let mut best_candidates = candidates.filter(|(_, rank)| *rank == best_rank);
+        let indexes = candidates.filter(|(_, rank)| *rank == best_rank).map(|(index, _)| index);
+        let least_count = indexes.clone().map(|index| self.entries[index].pending_count).min()?;
+        let max_count = least_count + least_count / BACKLOG_DIVISOR + MIN_BACKLOG;
+        let mut best_candidates = indexes
+            .filter(|index| turn.is_none() || self.entries[*index].pending_count <= max_count);
         let candidate_count = best_candidates.clone().count();
-        best_candidates.nth(turn.unwrap_or(0) % candidate_count).map(|(index, _)| index)
+        best_candidates.nth(turn.unwrap_or(0) % candidate_count)
     }
 
     /// Like [`Self::select_best`], but falls back to a reader: any call may be a repeat, which only reads
@@ -181,7 +194,16 @@ impl Coordinators {
     }
 
     pub(super) fn enqueue_call(&mut self, index: usize, call: Call) {
+        self.entries[index].pending_count += 1;
         self.entries[index].outbox.push(call);
+    }
+
+    /// Notes that one call no longer awaits the replies of the coordinators in `mask`.
+    pub(super) fn record_completion(&mut self, mask: Mask) {
+        let entries = self.entries.iter_mut().enumerate();
+        for (_, entry) in entries.filter(|(index, _)| mask & (1 << index) != 0) {
+            entry.pending_count -= 1;
+        }
     }
 
     pub(super) fn flush_outboxes(&mut self, mut send: impl FnMut(usize, Vec<Call>)) {

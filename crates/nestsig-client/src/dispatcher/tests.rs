@@ -510,3 +510,27 @@ fn ticks_visit_each_unanswered_call_a_bounded_number_of_times() {
         assert!(count <= 8 * CALL_COUNT, "{count} visits with {coordinator_count} coordinators");
     }
 }
+
+#[test]
+fn slow_coordinator_gets_only_the_calls_that_it_keeps_up_with() {
+    // The coordinators answer up to this many calls per tick, of the 600 that arrive.
+    for (capacities, expected_range) in [([250, 250, 250], 31..36), ([300, 50, 300], 5..12)] {
+        let mut scenario = Scenario::new(3);
+        let mut answered_counts = [0; 3];
+        for _ in 0..40 {
+            (0..600).for_each(|_| drop(scenario.submit_call()));
+            for (index, answered_count) in answered_counts.iter_mut().enumerate() {
+                let sent = scenario.sent.iter().filter(|(other, ..)| *other == index);
+                let tags = sent.map(|(_, tag, _)| *tag).skip(*answered_count);
+                for tag in Vec::from_iter(tags.take(capacities[index])) {
+                    scenario.deliver_reply(index, tag, Ok(()));
+                    *answered_count += 1;
+                }
+            }
+            scenario.advance_time(20);
+        }
+        let slow_count = scenario.sent.iter().filter(|(index, ..)| *index == 1).count();
+        let percent = 100 * slow_count / scenario.sent.len();
+        assert!(expected_range.contains(&percent), "{capacities:?}: {percent}%");
+    }
+}
