@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nestsig_node::control::admission::{FlowKey, Stage, Waiter};
+use nestsig_node::control::flow_timeouts::FlowTimeouts;
 use nestsig_node::control::shares::Shares;
 use nestsig_node::control::window::Window;
 use nestsig_node::fanout::{ChildId, Progress};
@@ -73,6 +74,7 @@ pub(crate) struct Slots {
     /// The tasks that hold slots of rounds that are not yet sent, with their number.
     holders: FxHashMap<TaskId, (RoundPermit, usize)>,
     shares: Shares,
+    flow_timeouts: FlowTimeouts,
 }
 
 impl Index<Stage> for Slots {
@@ -96,10 +98,12 @@ impl Slots {
         self.shares.set_stage_count(stage_count);
     }
 
-    /// Keeps the queues on the way of `demand` short enough for calls with its timeout.
+    /// Keeps the queues on the way of `demand` short enough for the calls of its flow.
     pub(crate) fn record_demand(&mut self, now: Instant, demand: &Demand) {
+        let timeout = demand.origin.get_tree_timeout();
+        let timeout = self.flow_timeouts.record_call(now, get_flow_key(demand), timeout);
         for stage in list_stages(demand) {
-            self[stage].record_horizon(now, compute_stage_horizon(stage, demand));
+            self[stage].record_horizon(now, compute_stage_horizon(stage, timeout));
         }
     }
 
@@ -223,7 +227,8 @@ impl Slots {
         let StageSlots { window, avoided_count, .. } = &self.stages[stage.get_index()];
         let is_reserved = matches!(demand.need, Need::ReservedNonce(_));
         let load = window.get_load() + if is_reserved { *avoided_count } else { 0 };
-        let mut size = window.compute_size(compute_stage_horizon(stage, demand));
+        let horizon = compute_stage_horizon(stage, demand.origin.get_tree_timeout());
+        let mut size = window.compute_size(horizon);
         let mut min_share = 0;
         if stage.get_child_id().is_some() {
             // Each child's request has the payload, a digest per child, and about 300 further bytes.
@@ -243,10 +248,9 @@ pub(crate) fn compute_horizon(timeout: Duration) -> Duration {
     timeout.mul_f64(HORIZON_SHARE)
 }
 
-fn compute_stage_horizon(stage: Stage, demand: &Demand) -> Duration {
+fn compute_stage_horizon(stage: Stage, timeout: Duration) -> Duration {
     // An attempt passes through the coordinator's arithmetic twice.
-    compute_horizon(demand.origin.get_tree_timeout())
-        / if stage == Stage::Arithmetic { 2 } else { 1 }
+    compute_horizon(timeout) / if stage == Stage::Arithmetic { 2 } else { 1 }
 }
 
 fn get_flow_key(Demand { tree, origin, need, .. }: &Demand) -> FlowKey {

@@ -138,13 +138,16 @@ fn overload_of_a_distant_leaf_keeps_most_of_the_throughput() {
 }
 
 /// Offers `rate_per_s` for 8 s to a tree with `capacity_per_s`, whose latency varies by 300 ms without any queue. One
-/// further call in each second has a short timeout, like a client's repeat. Returns the other calls of the last 5 s.
+/// call in each second, on another tree with the same children, has a short timeout. Returns the other calls of the last 5 s.
 fn run_with_varying_latency(capacity_per_s: u32, rate_per_s: u32) -> Vec<CallEntry> {
-    let simulation = &mut start_simulation(create_distant_spec(30, false));
+    let text = format!("{TOPOLOGY}wide = ['ops', 'desk', 'compliance']");
+    let topology = nestsig_sim::ClusterSpec::new(&text).topology;
+    let spec = nestsig_sim::ClusterSpec { topology, ..create_distant_spec(30, false) };
+    let simulation = &mut start_simulation(spec);
     simulation.set_capacity("ops-2", Capacity::from_rate(capacity_per_s, 1));
     let mut calls = Vec::new();
     for second in 0..8 {
-        let call = Call::Sign(simulation.create_sign_call("custody"));
+        let call = Call::Sign(simulation.create_sign_call("wide"));
         simulation.submit_call(call, Duration::from_millis(400));
         for delay in [0, 60, 150, 300, 200].map(Duration::from_millis) {
             simulation.inject_fault("team", 0, Fault::SlowNetwork(delay));
@@ -163,6 +166,24 @@ fn short_timeout_causes_no_rejection_of_other_calls_at_a_varying_latency() {
 #[test]
 fn short_timeout_keeps_the_throughput_of_an_overload_at_a_varying_latency() {
     assert_none_failed(&run_with_varying_latency(600, 1200), 5 * 600 * 8 / 10);
+}
+
+/// A client repeats a call that another coordinator has rejected, with its remaining time.
+#[test]
+fn repeats_do_not_keep_a_slow_tree_at_its_earlier_rate() {
+    let simulation = &mut start_simulation(create_distant_spec(10, false));
+    let mut calls = Vec::new();
+    for second in 0..9 {
+        for delay in [0, 150, 250, 250, 200].map(Duration::from_millis) {
+            simulation.inject_fault("team", 0, Fault::SlowNetwork(delay));
+            let range = run_sessions(simulation, "custody", if second < 3 { 50 } else { 600 }, 200);
+            calls.extend((second >= 6).then_some(range));
+        }
+        let call = Call::Sign(simulation.create_sign_call("custody"));
+        simulation.submit_call(call, Duration::from_millis(400));
+    }
+    let entries = Vec::from_iter(calls.into_iter().flat_map(|x| simulation.wait_for_calls(x)));
+    assert_answers(&entries, &["ok"], "without any queue");
 }
 
 #[test]
