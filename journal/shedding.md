@@ -57,3 +57,36 @@ A third seed stayed slow with the controller: 344, 638 before, and 215, 771 with
 
 **Question** Do these changes shorten the tail at 40,000/s, and should a group's replica keep to its stripe? The simulator only guesses the hosts' steal and the cost of a frame in the tunnels.
 One machine has neither, and saturates below the rate of four stripes.
+
+**Answer** In two rounds, p50 was 1.5 to 1.7 times higher without shedding, and 1.1 to 2.1 times without newest-first pools. False withdrawals nearly vanish. Using all replicas of each child gains too little to tell from the noise, so stripes stay.
+No variant came near a p99 of 100 ms: these hosts lost 10 to 40% of their time to steal. The runs found three further limits.
+
+| Limit | Evidence | Change |
+|---|---|---|
+| Clients' repeats shrank the windows | A first set of machines signed 27,000 to 39,000/s with every variant | [A flow's longest timeout](bugs/blame/short-timeout-collapses-throughput.md) |
+| Two signers had their replicas on the same two hosts | Both hosts were over 90% busy, with 21 and 48% steal, so nothing could move | The layout now forms one ring of hosts. |
+| Clients gave a coordinator with 60% steal a third of the calls | All eight runs with 30% or more steal at the coordinators had a p99 above 1,040 ms | A client skips a coordinator with more pending calls than another. |
+
+The second set had the first two changes. One build read its constants from a file, and ran 40,000/s from idle for 8 to 10 s per variant, in turn. Cells have p50 and p99 in ms of the signed sessions.
+\* marks a run that left 1 to 21% unsigned.
+
+| Variant | Round 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| `577afc1a`, before the rounds | 377, 1,273\* | 468, 1,603\* | | | |
+| All changes | 234, 1,063 | 296, 705\* | 254, 773 | 226, 492 | 278, 1,346 |
+| Without shedding | 391, 957 | 440, 1,529\* | | | |
+| First-in, first-out pools | 265, 1,328\* | 632, 1,692\* | | | |
+| Pools grow four times slower | 237, 1,041 | 503, 1,312\* | | | |
+| Refills in parts of 128 | 207, 676 | 322, 1,011\* | | | |
+| All replicas of each child | 173, 865 | 239, 574 | 339, 1,017 | 193, 514 | 294, 1,288\* |
+| And parts of 128 | | | 238, 859 | 157, 354 | 299, 1,264\* |
+| And less tolerance, with more gain | | | 209, 447 | 178, 344 | 429, 1,695\* |
+| And batch intervals that ignore queues | | | 425, 1,710\* | 173, 357 | 393, 1,095 |
+| And stripes from 6,000/s, with larger backlogs | | | 240, 701 | 200, 544 | 310, 1,047 |
+
+Stripes now have that tolerance and gain. Attempts fell from 1.04 to 1.09 per session to 1.01 to 1.06, and withdrawals from 1.5 to 2.7 per second to at most 0.5. Groups send up to twice as many frames, at equal CPU.
+
+## A sudden load
+
+From idle to 33,000/s, the simulated coordinators kept one stripe for 300 ms and had only three after 1 s, since the rate that chose them was limited by that one stripe. They now also count arriving sessions, over 80 ms.
+That made three stripes after 150 ms, but p50 in the first 1.2 s only fell from 332 to 303 ms: filling the pools of four levels takes 35% more nonces. Growing them four times slower gave 165 ms there, and no gain on the machines.

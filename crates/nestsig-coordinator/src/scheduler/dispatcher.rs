@@ -480,6 +480,9 @@ impl Dispatcher {
         }
         if demand.is_first {
             self.rounds.slots.record_demand(now, demand);
+            if !matches!(demand.need, Need::Reservation { .. }) {
+                self.rounds.fanout.record_demand(now, &demand.tree.child_ids);
+            }
         } else if let Need::PooledNonces(_) = demand.need
             && !self.rounds.retry_budgets.admit_retry(
                 now,

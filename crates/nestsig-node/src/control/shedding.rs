@@ -18,16 +18,15 @@ const MAX_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 const SMOOTHING_TIME: Duration = Duration::from_millis(30);
 /// The time constant with which the latency of an unused replica approaches its minimum, so that it is tried again.
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
-/// A replica regains load while its latency exceeds the reference by less than this,
-const MIN_TOLERANCE: Duration = Duration::from_millis(4);
-/// plus this part of the reference,
-const TOLERANCE_RATIO: f64 = 0.25;
-/// plus, during the trial, this part of the queue delay at which it starts to shed.
+/// With one stripe, a small batch's latency varies much, and moving a part of it is expensive.
+const SINGLE_STRIPE_TUNING: Tuning =
+    Tuning { min_tolerance_s: 0.004, tolerance_ratio: 0.25, error_scale_s: 0.1 };
+const STRIPED_TUNING: Tuning =
+    Tuning { min_tolerance_s: 0.002, tolerance_ratio: 0.1, error_scale_s: 0.04 };
+/// During the trial, the tolerance is larger by this part of the queue delay at which a replica starts to shed.
 const QUEUE_TOLERANCE_RATIO: f64 = 0.5;
 /// A replica lacks capacity if it is still too slow after shedding for this long. A burst has drained by then.
 const TRIAL_DURATION: Duration = Duration::from_secs(2);
-/// The error is 1 if the latency exceeds the tolerance by this plus the reference. A choice takes about that long to have an effect.
-const ERROR_SCALE: Duration = Duration::from_millis(100);
 const MAX_ERROR: f64 = 2.0;
 /// The time in which a constant error adds itself to the integral.
 const INTEGRAL_TIME: Duration = Duration::from_millis(500);
@@ -35,6 +34,15 @@ const INTEGRAL_TIME: Duration = Duration::from_millis(500);
 const MAX_INTEGRAL: f64 = 3.0;
 /// Reserved nonces sign too late for any feedback, so a replica keeps at least this part of them.
 const MIN_RESERVED_RETENTION: f64 = 0.5;
+
+struct Tuning {
+    /// A replica regains load while its latency exceeds the reference by less than this,
+    min_tolerance_s: f64,
+    /// plus this part of the reference.
+    tolerance_ratio: f64,
+    /// The error is 1 if the latency exceeds the tolerance by this plus the reference.
+    error_scale_s: f64,
+}
 
 /// What the owner has measured of one replica's signing requests.
 #[derive(Clone, Copy)]
@@ -132,6 +140,8 @@ impl Shedding {
             self.states.entry(load.peer).or_default().update_latency(now, &load);
         }
         let queue_tolerance = min_queue_delay.unwrap_or_default().mul_f64(QUEUE_TOLERANCE_RATIO);
+        let Tuning { min_tolerance_s, tolerance_ratio, error_scale_s } =
+            if min_queue_delay.is_some() { SINGLE_STRIPE_TUNING } else { STRIPED_TUNING };
         for load in loads.filter(|load| !load.is_faulty) {
             let reference_s = self.compute_reference(load.peer);
             let Some(state) = self.states.get_mut(&load.peer) else { continue };
@@ -141,9 +151,9 @@ impl Shedding {
                 let queue_tolerance =
                     if state.lacks_capacity { Duration::ZERO } else { queue_tolerance };
                 let tolerance_s =
-                    (MIN_TOLERANCE + queue_tolerance).as_secs_f64() + TOLERANCE_RATIO * reference_s;
+                    min_tolerance_s + queue_tolerance.as_secs_f64() + tolerance_ratio * reference_s;
                 let excess_s = state.latency_s - reference_s - tolerance_s;
-                let error = excess_s / (ERROR_SCALE.as_secs_f64() + reference_s);
+                let error = excess_s / (error_scale_s + reference_s);
                 state.integrate_error(now, error, interval);
             }
         }
@@ -222,7 +232,7 @@ mod tests {
         for (min_queue_delay, duration_ms, latencies_ms, expected) in [
             (None, 100, [50, 5], true),
             (None, 3000, [200, 200], false),
-            (None, 3000, [24, 20], false),
+            (None, 3000, [23, 20], false),
             (QUEUE_DELAY, 3000, [50, 5], false),
             (QUEUE_DELAY, 50, [200, 5], false),
             (QUEUE_DELAY, 150, [200, 5], true),

@@ -80,11 +80,13 @@ pub(crate) struct Striping {
 
 impl Striping {
     /// Adapts the stripes and the shares. The owner serves `own_stripe`, in which the child gets `rate` requests per second.
+    /// New sessions ask for `demand_rate`, which exceeds that while too few stripes limit it.
     pub(crate) fn update_load<'a>(
         &mut self,
         now: Instant,
         own_stripe: Stripe,
         rate: f64,
+        demand_rate: f64,
         replicas: impl Iterator<Item = ReplicaLoad<'a>> + Clone,
     ) {
         // The requests that the owner has started since have not changed its load yet.
@@ -92,7 +94,7 @@ impl Striping {
             return;
         }
         (self.own_stripe, self.rate) = (own_stripe, rate.max(1.0));
-        let count = rate * f64::from(own_stripe.count) / MIN_STRIPE_RATE;
+        let count = rate.max(demand_rate) * f64::from(own_stripe.count) / MIN_STRIPE_RATE;
         self.rate_stripe_count =
             self.rate_stripe_count.clamp(count as u8, (count / STRIPE_RETENTION_RATIO) as u8);
         // Small batches cost nearly twice as much when they split, so only a lasting queue justifies that.
@@ -317,7 +319,7 @@ mod tests {
                 waiting_since: Some(now),
                 is_faulty: false,
             });
-            striping.update_load(now, own_stripe, rate as f64, replicas);
+            striping.update_load(now, own_stripe, rate as f64, 0.0, replicas);
             for kind in [false, true] {
                 let mut missing_count = rate / 100;
                 while missing_count > 0 {

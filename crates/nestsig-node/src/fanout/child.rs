@@ -63,6 +63,8 @@ pub(super) struct Child {
     /// Empty once the child is removed.
     pub(super) peers: Vec<PeerId>,
     pub(super) signing_rate: RateEstimate,
+    /// The new sessions that need it. It follows a rise of the load sooner than `signing_rate`.
+    pub(super) demand_rate: RateEstimate<80>,
     pub(super) striping: Striping,
     /// Of its signing requests, and of its requests to reserve.
     pub(super) progress: [Progress; 2],
@@ -85,6 +87,7 @@ impl Child {
             parent_keys: Vec::new(),
             peers: Vec::new(),
             signing_rate: RateEstimate::default(),
+            demand_rate: RateEstimate::default(),
             striping: Striping::default(),
             progress: Default::default(),
             replaced_peers: BTreeSet::new(),

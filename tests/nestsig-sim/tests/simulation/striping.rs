@@ -144,9 +144,10 @@ fn unequally_slow_devices_share_the_load_with_few_hedges() {
 #[test]
 fn stripe_of_a_slow_host_moves_to_its_sibling_without_a_withdrawal() {
     let simulation = &mut start_chain(1);
-    for (replica, steal_share) in [(0, 0.0), (1, 0.7)] {
+    // The second replica can sign 5,000 per second, and its stripe has 9,000.
+    for (replica, record_cost_us, steal_share) in [(0, 15, 0.0), (1, 30, 0.7)] {
         let [frame_cost, record_cost, mean_steal_duration] =
-            [20, 15, 6000].map(Duration::from_micros);
+            [20, record_cost_us, 6000].map(Duration::from_micros);
         let thread = IoThread { frame_cost, record_cost, steal_share, mean_steal_duration };
         simulation.set_io_thread("leaf", replica, thread);
     }
