@@ -26,7 +26,10 @@ The tree was `custody.toml` without replicas, in a debug build of `38dc704d`. Th
 | A signer restarts between the peer's `commitment_signed` and its handling, and the peer runs the adapter too | The payment completed. |
 | The same with the unmodified peer | **Force-closed,** with a valid commitment. beignet retransmits its old partial signature, against the BOLT, and no library can complete that without the nonce. |
 
-The trial checks each broadcast's signature with beignet's own libraries. Bitcoin Core's script interpreter (py-bitcoinkernel 0.1.0a5) then accepted all 43 transactions, and none with an amount that was off by one.
+At `b599022e`, with `--signer-replicas 3 --group-replicas 2 --coordinators 3`, a signer's replicas share their reservations. Each replica of one signer then restarted at that same point of a payment of
+the unmodified peer, and every payment completed **without a reconnection**. The custodian's opening, the three kinds of close, the dropped connections and the killed service passed there too.
+
+The trial checks each broadcast's signature with beignet's own libraries. Bitcoin Core's script interpreter (py-bitcoinkernel 0.1.0a5) then accepted all 47 transactions, and none with an amount that was off by one.
 
 A payment took about 2.0 s, of which the node waited 0.27 s for its six calls to the service. The machine's load average was about 100 on 32 cores, so these are no benchmark.
 
@@ -37,7 +40,7 @@ A payment took about 2.0 s, of which the node waited 0.27 s for its six calls to
 | Obstacle | Solution |
 |---|---|
 | beignet encodes `revoke_and_ack`, with its next nonce, before it stores its state. `Revoke` returns that nonce, and must follow the write. | The message gets a placeholder, and the transport calls `Revoke` and encodes it again. Retransmissions take the same path. |
-| Signing is synchronous. | A worker thread holds the connection, and the event loop blocks on each call. That limits a node to a few updates per second. |
+| Signing is synchronous. | A worker thread holds the connection, and the event loop blocks on each call, so all channels wait for it. |
 | A failed call leaves a message unhandled, and later ones depend on it. | The adapter drops all traffic of that peer at once, and reconnects after beignet's handler has returned. |
 | beignet also repeats its own old partial signature. | The adapter stores the last sighash, and signs it again under the peer's new nonce. |
 
