@@ -7,7 +7,7 @@ use bitcoin::{
     Amount, OutPoint, Psbt, ScriptBuf, TapNodeHash, TapSighashType, TapTweakHash, Transaction,
     TxIn, TxOut, Txid, XOnlyPublicKey, absolute, transaction,
 };
-use nestsig_client::NonceState;
+use nestsig_client::{NonceState, Taproot};
 use nestsig_harness::Cluster;
 use secp256k1::musig::{self, KeyAggCache, PublicNonce, SecretNonce};
 use secp256k1::{Keypair, PublicKey, Scalar, SecretKey};
@@ -173,6 +173,32 @@ async fn every_order_of_the_rounds_gives_a_valid_spend() {
         }
         assert_spendable(&cluster, &psbt).await;
     }
+}
+
+#[tokio::test]
+async fn joint_inputs_are_signed_beside_an_input_of_the_tree_alone() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--allow-counterparty"]).await;
+    let (mut psbt, mut others) = create_psbt(&cluster);
+    let pins = cluster.file().trees.as_ref().unwrap();
+    let key = pins.derive_key("main", Some(5), Some(Taproot::BIP86)).unwrap().public_key;
+    let script_pubkey = [&[0x51, 0x20], &key[..]].concat().into();
+    let witness_utxo = Some(TxOut { value: Amount::from_sat(10_000), script_pubkey });
+    psbt.inputs.push(bitcoin::psbt::Input { witness_utxo, ..Default::default() });
+    psbt.unsigned_tx.input.push(TxIn::default());
+    others[1].add_nonce(&mut psbt);
+
+    let (mut psbt, output) = sign_psbt(&cluster, &psbt, "--finalize").await;
+    let list_indexes = |field: &str| {
+        Value::from_iter(
+            output[field].as_array().unwrap().iter().map(|entry| entry["index"].clone()),
+        )
+        .to_string()
+    };
+    assert_eq!(["signed_inputs", "incomplete_inputs"].map(list_indexes), ["[1,2]", "[0,1]"]);
+    assert!(output["transaction"].is_null());
+    others[0].add_nonce(&mut psbt);
+    others.iter_mut().for_each(|other| other.add_signature(&mut psbt));
+    assert_spendable(&cluster, &psbt).await;
 }
 
 #[tokio::test]
