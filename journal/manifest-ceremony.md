@@ -34,6 +34,11 @@ is present. On a host, which has only some directories, the command accepts a co
 The CA issues certificates before anyone confirms. A forged request therefore gets a valid certificate, although its bundle is then refused. When a later request replaces
 a key, the CA's command writes the earlier certificate to a file and asks for its revocation.
 
+## Interruptions
+
+A scenario kills the command at each of its renames, and repeats it. That found an installation that stopped between `tls.crt` and `ca.crt`, after which the repeat
+took the first file for both. The store is now created before the certificates, so that a partial one is known never to have served, and is deleted.
+
 ## Costs
 
 Every owner reads the whole tree, which promise 5 keeps from a parent process. Owners who need that secrecy use the single steps, as do devices, an external CA and PostgreSQL.

@@ -12,7 +12,8 @@ use super::exchange::{Bundle, PublicKeys, encode_json, read_json, write_json};
 use super::generate::Generator;
 use super::manifest::Instance;
 use super::merge::{Change, apply_changes, list_changes, parse_fields};
-use crate::file_names::{CEREMONY_STATE, CONFIG, TLS_CERTIFICATE};
+use crate::defaults::STORE_DIRECTORY;
+use crate::file_names::{CA_CERTIFICATE, CEREMONY_STATE, CONFIG, TLS_CERTIFICATE};
 use crate::{NewCertificate, NodeDirectory};
 
 /// What the ceremony keeps in an instance's directory.
@@ -79,6 +80,9 @@ impl Installation {
             "the bundle has other keys for {} than that directory",
             instance.path
         );
+        // A store that precedes the first installation is the owner's.
+        state.creates_store &=
+            !state.generated_files.is_empty() || !directory.join(STORE_DIRECTORY).exists();
         let (mut outputs, mut descriptions, mut needs_restart) = (Vec::new(), Vec::new(), false);
         for (file_name, new_text) in generator.generate_files(instance)? {
             let (path, new) = (directory.join(file_name), parse_fields(file_name, &new_text)?);
@@ -110,7 +114,7 @@ impl Installation {
         Ok(files::replace_public_files(&self.outputs)?)
     }
 
-    /// Installs the first certificate, and creates the first store. Each happens at most once.
+    /// Creates the first store, and then installs the first certificate. It can be repeated.
     pub(super) fn complete(
         mut self,
         instance: &Instance,
@@ -118,8 +122,19 @@ impl Installation {
         confirmation_code: HexBytes<32>,
         create_store: &dyn Fn(&Path) -> Result<()>,
     ) -> Result<()> {
-        if self.state.confirmation_code.is_none() && !self.directory.join(TLS_CERTIFICATE).exists()
-        {
+        let creates_store = std::mem::take(&mut self.state.creates_store);
+        let has_certificates =
+            [TLS_CERTIFICATE, CA_CERTIFICATE].iter().all(|name| self.directory.join(name).exists());
+        if self.state.confirmation_code.is_none() && !has_certificates {
+            if creates_store {
+                // It is from an interrupted command. No coordinator can have run without certificates.
+                let store_path = self.directory.join(STORE_DIRECTORY);
+                if store_path.exists() {
+                    std::fs::remove_dir_all(&store_path)
+                        .with_context(|| store_path.display().to_string())?;
+                }
+                create_store(&self.directory.join(CONFIG)).context("cannot create the store")?;
+            }
             let staging = tempfile::tempdir()?;
             let (certificate, ca) = (staging.path().join("certificate"), staging.path().join("ca"));
             let text = bundle
@@ -133,11 +148,6 @@ impl Installation {
                 ca: Some(ca),
                 peer_ca: None,
             })?;
-        }
-        if std::mem::take(&mut self.state.creates_store) {
-            create_store(&self.directory.join(CONFIG)).context(
-                "cannot create the store; if an interrupted command left one, delete it",
-            )?;
         }
         self.state.confirmation_code = Some(confirmation_code);
         write_json(&self.directory.join(CEREMONY_STATE), &self.state)
