@@ -87,7 +87,7 @@ struct Replica {
 
 /// Parses `frame` at a replica without a member.
 fn parse_frame(frame: &[u8]) -> Result<(), FrameError> {
-    BindingTable::<()>::new(KEY.clone(), 1).expect("the index is valid").handle_frame(frame)
+    BindingTable::<()>::new(KEY.clone(), 1, 0).expect("the index is valid").handle_frame(frame)
 }
 
 impl Replica {
