@@ -177,7 +177,10 @@ def start_marked_cluster() -> Iterator[Cluster]:
         subprocess.run(["nft", f"table ip marks {{ {chain} }}"], check=True)
         for process, group_id in zip(cluster.processes, group_ids, strict=True):
             process["group_id"] = group_id
-            restart_process(cluster, process)
+        with kill_processes(cluster, cluster.processes):
+            pass
+        for process in cluster.processes:
+            wait_until_ready(process)
         yield cluster
 
 
