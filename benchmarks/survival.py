@@ -31,6 +31,7 @@ from tail import delay_leaves
 LAYOUT = "--allow-counterparty --signer-replicas 3 --group-replicas 2 --coordinators 3"
 LAYOUT += " --store-witnesses 6"
 FAULTS = ("kill", "pause", "cut", "restart")
+LOCAL_METRIC = "nestsig_signer_local_reservations"
 SITE_COUNT = 3
 # A client repeats the query of an `unknown` reservation.
 MAX_QUERY_PASSES = 5
@@ -225,6 +226,9 @@ def measure_faults(cluster: Cluster, faults: list[tuple[str, Callable[[], list[J
             processes, start_s = find_processes(), time.monotonic() - started_at
             inject_fault(cluster, processes, fault)
             names = describe_process(processes[0]) if len(processes) == 1 else "a site"
+            signers = cluster.list_processes("signer")
+            local_count = sum(read_metric(each, LOCAL_METRIC) for each in signers)
+            names += f" local={local_count:.0f}" if local_count else ""
             periods.append((f"{fault} {names}", start_s, time.monotonic() - started_at))
 
     report = measure_load(

@@ -61,6 +61,7 @@ Each replica gives every entry a nonce ID at once, so quotas, cancellations and 
 from a page, or every reconciliation would carry each entry three times.
 
 A replica that loses its witness refuses reservations for 1 s before it issues local ones. Otherwise the requests in transit would get nonces that a later restart loses.
+That was [not enough when a site returns](operating-replicated-signers.md#a-returning-site-issued-local-nonces).
 
 A wrong guess: the first version had no clock, since safety needs none, and took a counter one above the highest known. A model reader showed that counters then restart with
 all three replicas, so one older snapshot outranks the other two and loses the table. Counters now start at the Unix time.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nestsig_records::call::{Answer, Call, ErrorCode, ReservationState};
 use nestsig_sim::{Fault, Options, Simulation, WITNESS, run_seeds};
 
-use crate::reservations::{create_reserved_session, query_state};
+use crate::reservations::{create_reservation_call, create_reserved_session, query_state};
 use crate::support::*;
 
 const GROUPS: [&str; 4] = ["ops", "desk", "region", "team"];
@@ -138,6 +138,33 @@ fn last_replica_issues_local_reservations_and_keeps_shared_ones_for_a_returning_
     simulation.clear_faults(SIGNER, 0);
     simulation.run_for(2 * SETTLING_DURATION);
     sign_sessions(simulation, [shared_call], "with one peer");
+}
+
+/// Reserves a nonce while the parents reach only replica 0, which cannot share it, for `outage`.
+fn reserve_during_outage_of_siblings(simulation: &mut Simulation, outage: Duration) {
+    let index = simulation.submit_to_replica(0, create_reservation_call("n"));
+    simulation.run_for(outage);
+    (1..3).for_each(|replica| simulation.clear_faults(SIGNER, replica));
+    let result = simulation.wait_for_result(index);
+    assert_eq!(simulation.read_metric(SIGNER, "signer_local_reservations"), 0);
+    assert!(result.is_ok(), "{result:?}");
+}
+
+#[test]
+fn replica_without_its_witness_leaves_reservations_to_a_peer_that_has_the_table() {
+    let simulation = &mut start_cluster();
+    simulation.inject_fault(WITNESS, 0, Fault::Crash);
+    simulation.run_for(3 * SETTLING_DURATION);
+    (1..3).for_each(|replica| simulation.inject_fault(SIGNER, replica, Fault::Pause));
+    reserve_during_outage_of_siblings(simulation, SETTLING_DURATION);
+}
+
+#[test]
+fn returning_replica_waits_for_its_peers_before_it_issues_a_local_reservation() {
+    let simulation = &mut start_cluster();
+    (1..3).for_each(|replica| simulation.inject_fault(SIGNER, replica, Fault::Partition));
+    simulation.run_for(7 * SETTLING_DURATION);
+    reserve_during_outage_of_siblings(simulation, Duration::from_millis(100));
 }
 
 #[test]

@@ -208,6 +208,12 @@ impl ReplicaLinks {
         self.peers.iter().any(|peer| peer.status.is_some())
     }
 
+    /// Dials the disconnected peers without the usual backoff.
+    pub(super) fn redial_peers(&mut self) {
+        let peers = self.peers.iter().filter(|peer| !peer.is_connected);
+        self.actions.extend(peers.map(|peer| Action::Redial { peer: peer.id }));
+    }
+
     /// Iterates over the peers whose links can take another part of a transfer.
     pub(super) fn iter_uncongested_peers(&self) -> impl Iterator<Item = u8> {
         (self.peers.iter())

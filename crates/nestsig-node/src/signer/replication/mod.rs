@@ -356,6 +356,11 @@ impl Signer {
                 "Replicas that can confirm a binding, this one included",
                 member_count,
             ),
+            (
+                "signer_local_reservations",
+                "Reservations outside the table, which a restart of this replica loses",
+                status.local_reservation_count,
+            ),
             ("signer_table_entries", "Reservations in the table of bindings", status.entry_count),
         ];
         metrics.extend(samples.map(|(name, help, count)| Metric::new(name, help, count as f64)));

@@ -3,7 +3,7 @@
 //! Cancellations, listings and quotas therefore treat a peer's reservation like this replica's own. Its nonce is derived
 //! only when a parent asks for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use nestsig_signer_core::Nonce;
@@ -22,6 +22,9 @@ const MAX_SLOTS_PER_READ: usize = 1024;
 /// A parent needs less time than this to learn that the table is unavailable here. If it still asks for a reservation,
 /// then no sibling can share one either, and it gets a local one.
 const LOCAL_RESERVATION_DELAY: Duration = Duration::from_secs(1);
+/// A replica that was cut off together with its parent is asked as soon as they return, before its own links reopen. So
+/// each request waits this long for a peer. See `journal/operating-replicated-signers.md`.
+const PEER_WAIT_DURATION: Duration = Duration::from_millis(500);
 
 /// A commit request that waits for its nonce, and for the confirmation of its entry.
 struct PendingCommit {
@@ -39,21 +42,23 @@ pub(super) struct SharedReservations {
     commits: BTreeMap<u32, PendingCommit>,
     commit_deadlines: Timers<u32>,
     derivations: Vec<Derivation>,
-    /// The commit requests that wait for the table, which no replica seems to have yet.
-    early_commits: Vec<Request>,
+    /// The commit requests that wait for the table, which no peer seems to have, each with its time of local issue.
+    early_commits: VecDeque<(Instant, Request)>,
     /// Whether the parents' side may lack an entry of the table.
     pub(super) is_behind: bool,
 }
 
 impl Replication {
-    /// Returns from when a replica whose table is unavailable issues local reservations.
-    fn get_local_issue_time(&self) -> Option<Instant> {
-        Some(self.unavailable_at? + LOCAL_RESERVATION_DELAY)
+    /// Returns whether a parent can get a reservation from a peer that is more likely to keep it.
+    fn defers_to_peer(&self, now: Instant) -> bool {
+        let is_recent =
+            self.unavailable_at.is_some_and(|time| now < time + LOCAL_RESERVATION_DELAY);
+        self.links.has_serving_peer() && (is_recent || !(self.is_joined && self.has_witness))
     }
 
     pub(in crate::signer) fn get_next_timeout(&self) -> Option<Instant> {
         let SharedReservations { commit_deadlines, early_commits, .. } = &self.reservations;
-        let issue_time = self.get_local_issue_time().filter(|_| !early_commits.is_empty());
+        let issue_time = early_commits.front().map(|(time, _)| *time);
         [commit_deadlines.get_next_timeout(), issue_time, self.wake_at].into_iter().flatten().min()
     }
 }
@@ -88,26 +93,31 @@ impl Signer {
             if let Some(closed) = reservations.commits.insert(entry_id.slot(), commit) {
                 self.parents.reject_request(closed.request, Reason::NonceLost);
             }
-        } else if replication.get_local_issue_time().is_none_or(|time| time <= now) {
-            self.generation.queue_commit(request)
-        } else if replication.links.has_serving_peer() {
+        } else if replication.defers_to_peer(now) {
             self.parents.reject_request(request, Reason::Unavailable)
+        } else if let Some(unavailable_at) = replication.unavailable_at {
+            let issue_at = (unavailable_at + LOCAL_RESERVATION_DELAY).max(now + PEER_WAIT_DURATION);
+            replication.reservations.early_commits.push_back((issue_at, request));
+            replication.links.redial_peers();
         } else {
-            replication.reservations.early_commits.push(request)
+            self.generation.queue_commit(request)
         }
     }
 
-    /// Starts the reservations that have waited for the table, once it is available or they have waited enough.
+    /// Starts the reservations that have waited for the table, once a peer answers or they have waited enough.
     pub(super) fn resume_early_commits(&mut self, now: Instant) {
-        if let Some(replication) = &mut self.replication
-            && replication.get_local_issue_time().is_none_or(|time| time <= now)
+        while let Some(replication) = &mut self.replication
+            && let has_peer =
+                (replication.unavailable_at.is_none() || replication.defers_to_peer(now))
+            && let Some((_, request)) = (replication.reservations.early_commits)
+                .pop_front_if(|(issue_at, _)| has_peer || *issue_at <= now)
         {
-            for request in std::mem::take(&mut replication.reservations.early_commits) {
-                if request.deadline <= now {
-                    self.parents.drop_request(request);
-                } else {
-                    self.start_reservation(now, request);
-                }
+            if request.deadline <= now {
+                self.parents.drop_request(request)
+            } else if has_peer {
+                self.start_reservation(now, request)
+            } else {
+                self.generation.queue_commit(request)
             }
         }
     }
