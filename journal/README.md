@@ -25,6 +25,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [substitutes](substitutes.md) | Hedges of sessions with a reserved nonce |
 | [reservations-at-risk](reservations-at-risk.md) | Showing a loss before it happens, and listing reservations |
 | [replicated-nonces](replicated-nonces.md) | A table of bindings, with which any of three replicas signs a reservation |
+| [operating-replicated-signers](operating-replicated-signers.md) | Their configuration, links and cordons, and channels under faults |
 | [quota-reconciliation](quota-reconciliation.md) | Listing what the tree holds, in place of a log of cancellations |
 | [channel-signer](channel-signer.md) | A library that keeps a channel node's rules of order and recovery |
 | [beignet-trial](beignet-trial.md) | That library under a real node, with crashes and restarts |
