@@ -13,6 +13,7 @@ use secp256k1::musig::{self, KeyAggCache, PublicNonce, SecretNonce};
 use secp256k1::{Keypair, PublicKey, Scalar, SecretKey};
 use serde_json::Value;
 
+use crate::approver::{bind_approver, set_approver};
 use crate::psbt::{count_valid_inputs, sign_file};
 use crate::support::{SMALL_TOPOLOGY, start_cluster, wait_until_signing};
 
@@ -199,6 +200,32 @@ async fn joint_inputs_are_signed_beside_an_input_of_the_tree_alone() {
     others[0].add_nonce(&mut psbt);
     others.iter_mut().for_each(|other| other.add_signature(&mut psbt));
     assert_spendable(&cluster, &psbt).await;
+}
+
+#[tokio::test]
+async fn approver_limits_a_joint_wallet_and_a_refusal_keeps_the_nonces() {
+    let cluster = start_cluster(SMALL_TOPOLOGY, &["--allow-counterparty"]).await;
+    let (psbt, mut others) = create_psbt(&cluster);
+    let (mut psbt, _) = sign_psbt(&cluster, &psbt, "").await;
+    others.iter_mut().for_each(|other| other.add_nonce(&mut psbt));
+    others.iter_mut().for_each(|other| other.add_signature(&mut psbt));
+    // The two inputs have 20,000 sat.
+    for (channel, limit_sat, is_approved) in
+        [(6, 20_000, false), (5, 19_999, false), (5, 20_000, true)]
+    {
+        let rules = format!(
+            "[wallet]\nallowed_destinations = ['*']\ndaily_limit_sat = {limit_sat}\nmax_fee_rate = 100\n\
+             joint_channels = [{{ first = {channel}, last = {channel} }}]"
+        );
+        let (address, server) =
+            bind_approver(&cluster, &format!("approver-{channel}-{limit_sat}"), &rules);
+        tokio::spawn(server);
+        set_approver(&cluster, address).await;
+        match is_approved {
+            true => assert_spendable(&cluster, &psbt).await,
+            false => assert_refused(&cluster, &psbt, "pair/carol: refused").await,
+        }
+    }
 }
 
 #[tokio::test]
