@@ -20,7 +20,7 @@ const MAX_DELAY_FACTOR: f64 = 4.0;
 /// The growth of that factor for each futile hedge.
 const DELAY_STEP: f64 = 1.0 / 8.0;
 /// The factor settles where each request causes this many futile hedges,
-const FUTILE_HEDGES_PER_REQUEST: f64 = 1.0 / 256.0;
+const FUTILE_HEDGES_PER_REQUEST: f64 = 1.0 / 1024.0;
 /// and each hedge that wins this many more.
 const FUTILE_HEDGES_PER_WIN: f64 = 0.25;
 /// A holder is avoided once this many hedges have won since its latest signature.

@@ -205,3 +205,16 @@ fn sibling_that_lacks_the_address_of_a_holder_finds_no_loss() {
     simulation.clear_faults("desk", 0);
     simulation.execute_call(call).unwrap();
 }
+
+#[test]
+fn sibling_signs_for_a_group_that_is_cut_off_from_a_child() {
+    for (name, child) in [("desk", "desk-1"), ("team", "team-1")] {
+        let simulation = &mut start_simulation(create_replicated_spec(2));
+        let sessions = create_reserved_sessions(simulation, 160);
+        let entries = run_reserved_sessions(simulation, sessions, 20, |simulation| {
+            simulation.cut_link(name, 0, child)
+        });
+        let latency = find_max_latency(&entries);
+        assert!(latency < Duration::from_millis(200), "{name}: {latency:?}");
+    }
+}

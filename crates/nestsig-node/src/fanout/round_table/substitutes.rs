@@ -274,7 +274,10 @@ impl<T> RoundTable<T> {
         // It lacks its witness or a child, and so may report a verdict that holds only for itself.
         let is_impaired = !replicas[peer].supports(Capabilities::REPLICATED)
             && replicas.is_child_replicated(replicas[peer].child);
-        if names_nonce_id && !is_retryable && !is_impaired {
+        // Without replication, only its withdrawn nonces suggest that. A standby has none either, so this takes a token.
+        let is_starved = !replicas[peer].link.has_issued_nonces
+            && !replicas[peer].supports(Capabilities::REPLICATED);
+        if names_nonce_id && !is_retryable && !is_impaired && !is_starved {
             return self.finish_round(now, children, round_id, Some(fault));
         }
         request.fault = Some(fault);
@@ -283,7 +286,7 @@ impl<T> RoundTable<T> {
         let asks_next = is_last
             && (is_impaired
                 || self.has_unasked_holder(replicas, round_id, index)
-                || is_retryable && self.substitutes.get_control(peer).take_token());
+                || (is_retryable || is_starved) && self.substitutes.get_control(peer).take_token());
         self.continue_part(now, children, round_id, index, asks_next);
     }
 
