@@ -5,6 +5,7 @@
 //! on the tree, and routes each result back as an event.
 
 mod access;
+mod answer_queue;
 mod blame;
 mod config;
 mod connectivity;
@@ -260,7 +261,7 @@ impl Coordinator {
         if let Err(error) =
             validation::validate_call(&call, timeout).and_then(|()| self.check_availability())
         {
-            return self.tasks.send_answer(respond, Err(error), &[]);
+            return self.tasks.send_answer(respond, Err(error), Vec::new());
         }
         let session_hash = match &call {
             Call::Sign(call) => (self.dispatcher.trees.find_tree_key(&call.tree))
@@ -293,7 +294,7 @@ impl Coordinator {
             Ok(Route::Answer(answer)) => Ok(answer),
             Err(error) => Err(error),
         };
-        self.tasks.send_answer(respond, result, &[]);
+        self.tasks.send_answer(respond, result, Vec::new());
     }
 
     /// Records the results of the tasks whose [`ResultLogger`] has made their lines durable.
@@ -577,6 +578,7 @@ impl Coordinator {
                     continue;
                 }
             };
+            self.tasks.answers.expect_answers(write_count);
             if write_count > 0 {
                 let window = &mut self.dispatcher.rounds.slots[Stage::Recording];
                 window.record_deliveries(now, write_count, now - started_at);
@@ -689,6 +691,7 @@ impl StateMachine for Coordinator {
         let started_at = self.uptime.map_or(now, |(started_at, _)| started_at);
         self.uptime = Some((started_at, now));
         self.deliver_store_results(now);
+        self.tasks.answers.start_job(actions);
         let Dispatcher { trees, rounds: Rounds { fanout, .. }, .. } = &mut self.dispatcher;
         self.has_started_up = self.has_started_up
             || now - started_at >= STARTUP_GRACE_PERIOD

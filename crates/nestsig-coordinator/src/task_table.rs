@@ -13,6 +13,7 @@ use nestsig_wire::{AttemptId, KeyBytes};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use crate::answer_queue::AnswerQueue;
 use crate::blame::{LeaderState, RoundWait};
 use crate::durability::RequestIndex;
 use crate::phase_times::{PhaseClock, PhaseTimes, SAMPLING_INTERVAL};
@@ -114,6 +115,7 @@ pub(crate) struct TaskTable {
     pub(crate) memory: MemoryBudget,
     call_count: usize,
     answer_counts: BTreeMap<&'static str, u64>,
+    pub(crate) answers: AnswerQueue,
     phase_times: PhaseTimes,
 }
 
@@ -222,7 +224,7 @@ impl TaskTable {
             Ok(_) => Vec::new(),
         };
         if let Some(call) = entry.call.take() {
-            self.answer_pending_call(call, result, culprits.clone(), &entry.attempt_ids);
+            self.answer_pending_call(call, result, culprits.clone(), entry.attempt_ids);
         }
         self.memory.release_permit(entry.permit);
         let Role::Leader(hash) = entry.role else { return VecDeque::new() };
@@ -252,7 +254,7 @@ impl TaskTable {
                 let Some(call) = entry.call.take() else { return };
                 let (culprits, attempt_ids) = (entry.culprits.clone(), entry.attempt_ids.clone());
                 let result = entry.filter_result(result);
-                self.answer_pending_call(call, result, culprits, &attempt_ids);
+                self.answer_pending_call(call, result, culprits, attempt_ids);
             }
             None => {}
         }
@@ -263,11 +265,11 @@ impl TaskTable {
         &mut self,
         respond: Responder,
         result: Result<Answer, CallError>,
-        attempt_ids: &[AttemptId],
+        attempt_ids: Vec<AttemptId>,
     ) {
         let code = result.as_ref().map_or_else(|error| error.code.as_str(), |_| "ok");
         *self.answer_counts.entry(code).or_default() += 1;
-        respond(result, attempt_ids);
+        self.answers.send_answer(respond, result, attempt_ids);
     }
 
     pub(crate) fn set_culprits(&mut self, id: TaskId, culprits: Vec<Culprit>) {
@@ -359,7 +361,7 @@ impl TaskTable {
 
     /// Returns whether no task is left, not even one that has outlived its call.
     pub(crate) fn is_empty(&self) -> bool {
-        self.entries.slab.is_empty()
+        self.entries.slab.is_empty() && self.answers.is_empty()
     }
 
     pub(crate) fn count_calls(&self) -> usize {
@@ -408,7 +410,7 @@ impl TaskTable {
         call: PendingCall,
         mut result: Result<Answer, CallError>,
         culprits: Vec<Culprit>,
-        attempt_ids: &[AttemptId],
+        attempt_ids: Vec<AttemptId>,
     ) {
         if let Err(error @ CallError { code: ErrorCode::OutcomeUnknown, .. }) = &mut result
             && error.culprits.is_empty()

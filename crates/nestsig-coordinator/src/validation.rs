@@ -54,10 +54,10 @@ fn validate_sign_call(call: &SignCall) -> Result<(), CallError> {
 }
 
 fn validate_id(name: &str, id: &str) -> Result<(), CallError> {
-    let is_allowed =
-        |character: &char| character.is_ascii_alphanumeric() || "._:-".contains(*character);
-    let invalid = id.chars().find(|character| !is_allowed(character));
-    require_valid(invalid.is_none(), || {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() | matches!(byte, b'.' | b'_' | b':' | b'-');
+    // `all` would mispredict a branch for every other digit of a random ID.
+    require_valid(id.bytes().fold(true, |is_valid, byte| is_valid & is_allowed(byte)), || {
+        let invalid = id.chars().find(|character| !u8::try_from(*character).is_ok_and(is_allowed));
         format!(
             "{name} contains {:?}, expected only A-Z a-z 0-9 . _ : -",
             invalid.unwrap_or_default()

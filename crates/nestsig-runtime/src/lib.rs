@@ -10,6 +10,7 @@ mod error;
 #[cfg(feature = "fault-injection")]
 pub mod fault;
 mod handle;
+mod huge_pages;
 mod io_thread;
 mod jobs;
 mod link;

@@ -16,6 +16,7 @@ use crate::logging::{initialize_logging, write_last_line};
 /// `NESTSIG_LOG_FORMAT` select, may open as many files as its hard limit allows, and aborts on a
 /// panic in any thread instead of running on without that thread.
 pub fn initialize_process() -> Result<()> {
+    crate::huge_pages::postpone_huge_pages();
     initialize_logging()?;
     std::panic::set_hook(Box::new(|information| {
         write_last_line(format_args!("{information}\n{}", std::backtrace::Backtrace::capture()));
