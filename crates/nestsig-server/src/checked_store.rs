@@ -60,7 +60,9 @@ impl CheckedStore {
             select_expired_keys(key, horizon.time_ms, get_value)
         };
         let retention = self.adapter.get_retention();
-        retention.expire_records(&self, period, || self.wait_until_ready(), select_keys).await
+        let is_standby = || self.adapter.is_raft_follower();
+        let wait_for_store = || self.wait_until_ready();
+        retention.expire_records(&self, period, wait_for_store, is_standby, select_keys).await
     }
 
     async fn wait_until_ready(&self) {

@@ -134,6 +134,10 @@ impl StoreAdapter {
         self.is_witnessed.load(Ordering::Relaxed) && self.store.is_ready()
     }
 
+    pub(crate) fn is_raft_follower(&self) -> bool {
+        self.store.get_metrics().replication.is_some_and(|member| !member.is_leader)
+    }
+
     pub(crate) fn record_first_write(&self) {
         self.has_written.store(true, Ordering::Relaxed);
     }

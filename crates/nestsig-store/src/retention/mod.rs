@@ -20,6 +20,8 @@ use crate::{HORIZON_KEY, Horizon, StoreError, Values};
 const HORIZON_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits sweeps to this fraction of the time, apart from their deletions.
 const SWEEP_DUTY_CYCLE: f64 = 0.05;
+/// A standby sweeps only up to a horizon of this age, which leaves it nothing unless the other sweeper has failed.
+const STANDBY_DELAY: Duration = Duration::from_secs(60);
 
 /// What retention needs of a store.
 #[async_trait]
@@ -49,12 +51,14 @@ impl Retention {
     }
 
     /// Keeps the horizon `period` behind the retention clock, and deletes the records that `select_keys`
-    /// names. `wait_for_store` returns once the store accepts writes.
+    /// names. `wait_for_store` returns once the store accepts writes. While this coordinator `is_standby`,
+    /// another one is expected to delete them.
     pub async fn expire_records<Wait: Future<Output = ()>>(
         &self,
         store: &dyn ExpiringStore,
         period: Duration,
         wait_for_store: impl Fn() -> Wait,
+        is_standby: impl Fn() -> bool,
         select_keys: SelectExpiredKeys,
     ) -> Infallible {
         let advance_horizon = async {
@@ -70,8 +74,13 @@ impl Retention {
         let delete_records = async {
             loop {
                 wait_for_store().await;
-                let sweep =
-                    async { sweep_store(store, read_horizon(store).await?, select_keys).await };
+                let sweep = async {
+                    let (horizon, read_at) = (read_horizon(store).await?, Instant::now());
+                    while is_standby() && read_at.elapsed() < STANDBY_DELAY {
+                        sleep(HORIZON_INTERVAL).await;
+                    }
+                    sweep_store(store, horizon, select_keys).await
+                };
                 let search_duration = (sweep.await)
                     .inspect_err(|error| tracing::warn!(%error, "cannot delete expired records"))
                     .unwrap_or_default();
@@ -100,4 +109,82 @@ impl Retention {
 async fn read_horizon(store: &dyn ExpiringStore) -> Result<Horizon, StoreError> {
     let value = store.read_values(vec![HORIZON_KEY.into()]).await?.pop().flatten();
     Ok(Horizon::decode(value.as_deref()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use parking_lot::Mutex;
+    use uuid::Uuid;
+
+    use super::*;
+    use crate::SCAN_PAGE_KEYS;
+
+    const KEY_COUNT: u64 = 100_000;
+    const HORIZON: Horizon = Horizon { time_ms: KEY_COUNT + 1, clock_ms: 2 * KEY_COUNT };
+    const SCAN_DURATION: Duration = Duration::from_millis(1);
+    const OPERATION_DURATION: Duration = Duration::from_millis(10);
+
+    /// Expired keys behind operations that take time.
+    struct SlowStore(Mutex<BTreeSet<Bytes>>);
+
+    #[async_trait]
+    impl ExpiringStore for SlowStore {
+        async fn list_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
+            sleep(SCAN_DURATION).await;
+            Ok(self.0.lock().range(start_key..).take(SCAN_PAGE_KEYS).cloned().collect())
+        }
+
+        async fn read_values(&self, keys: Vec<Bytes>) -> Result<Values, StoreError> {
+            sleep(OPERATION_DURATION).await;
+            Ok(vec![Some(HORIZON.encode()); keys.len()])
+        }
+
+        async fn expire_keys(&self, _: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {
+            sleep(OPERATION_DURATION).await;
+            keys.iter().for_each(|key| _ = self.0.lock().remove(key));
+            Ok(())
+        }
+    }
+
+    /// Adds [`KEY_COUNT`] expired keys `round_count` times, and returns the time until none is left.
+    async fn measure_deletion(is_standby: bool, round_count: usize) -> Duration {
+        let (store, retention) = (SlowStore(Mutex::default()), Retention::default());
+        let select_keys: SelectExpiredKeys = |key, get_value| {
+            let key = Bytes::copy_from_slice(key);
+            get_value(&key).map(|_| vec![key])
+        };
+        let format_key =
+            |time_ms: u64| Uuid::from_u64_pair((time_ms << 16) | 0x7000, 1 << 63).to_string();
+        let add_keys = async {
+            for _ in 0..round_count {
+                store
+                    .0
+                    .lock()
+                    .extend((0..KEY_COUNT).map(|time| format!("s{}", format_key(time)).into()));
+                while !store.0.lock().is_empty() {
+                    sleep(OPERATION_DURATION).await;
+                }
+            }
+        };
+        let (start_time, period) = (Instant::now(), Duration::from_secs(1));
+        tokio::select! {
+            biased;
+            () = add_keys => start_time.elapsed(),
+            never = retention.expire_records(&store, period, async || (), || is_standby, select_keys) => match never {},
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sweeps_overlap_their_operations_and_do_not_pause_for_their_deletions() {
+        let duration = measure_deletion(false, 2).await;
+        assert!(duration < Duration::from_secs(5), "{duration:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn standby_deletes_only_what_is_left_after_its_delay() {
+        let duration = measure_deletion(true, 1).await;
+        assert!((STANDBY_DELAY..STANDBY_DELAY + Duration::from_secs(5)).contains(&duration));
+    }
 }

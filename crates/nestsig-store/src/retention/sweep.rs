@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use tokio::time::Instant;
 use uuid::Uuid;
 
@@ -16,6 +17,10 @@ use crate::{
 
 /// Bounds the time for which a deletion delays the inserts behind it.
 const MAX_KEYS_PER_DELETION: usize = 128;
+/// A page waits for about six store operations in sequence.
+const MAX_CONCURRENT_PAGES: usize = 8;
+/// This much of a scan belongs to the deletion of a key that it finds. The rest skips deleted keys.
+const SCAN_DURATION_PER_KEY: Duration = Duration::from_micros(10);
 
 /// Returns the keys to delete atomically on account of a key that the horizon covers.
 ///
@@ -33,21 +38,40 @@ pub async fn sweep_store(
 ) -> Result<Duration, StoreError> {
     let mut search_duration = Duration::ZERO;
     let mut next_key = (horizon.time_ms > 0).then(Bytes::new);
-    while let Some(start_key) = next_key {
-        let start_time = Instant::now();
-        let mut keys = store.list_keys(start_key).await?;
-        let scan_duration = start_time.elapsed();
-        next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
-        keys.retain(|key| horizon.covers_key(key));
-        let covered_count = keys.len();
-        let positions = keys.extract_if(.., |key| is_system_key(key));
-        let mut groups = Vec::from_iter(positions.map(|key| vec![key]));
-        groups.extend(select_groups(store, keys, select_keys).await?);
-        let is_mostly_expired = groups.len() * 2 > covered_count;
-        search_duration += if is_mostly_expired { scan_duration } else { start_time.elapsed() };
-        for groups in groups.chunks(MAX_KEYS_PER_DELETION) {
-            delete_groups(store, horizon, groups.to_vec()).await?;
+    while next_key.is_some() {
+        let mut pages = Vec::new();
+        while let Some(start_key) = next_key.take_if(|_| pages.len() < MAX_CONCURRENT_PAGES) {
+            let start_time = Instant::now();
+            let keys = store.list_keys(start_key).await?;
+            next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
+            pages.push(sweep_page(store, horizon, select_keys, keys, start_time.elapsed()));
         }
+        search_duration += try_join_all(pages).await?.iter().sum::<Duration>();
+    }
+    Ok(search_duration)
+}
+
+/// Returns the part of the page's time that counts as search.
+async fn sweep_page(
+    store: &(impl ExpiringStore + ?Sized),
+    horizon: Horizon,
+    select_keys: SelectExpiredKeys,
+    mut keys: Vec<Bytes>,
+    scan_duration: Duration,
+) -> Result<Duration, StoreError> {
+    let start_time = Instant::now();
+    keys.retain(|key| horizon.covers_key(key));
+    let covered_count = keys.len();
+    let positions = keys.extract_if(.., |key| is_system_key(key));
+    let mut groups = Vec::from_iter(positions.map(|key| vec![key]));
+    groups.extend(select_groups(store, keys, select_keys).await?);
+    let search_duration = if groups.len() * 2 > covered_count {
+        scan_duration.saturating_sub(SCAN_DURATION_PER_KEY * groups.len() as u32)
+    } else {
+        scan_duration + start_time.elapsed()
+    };
+    for groups in groups.chunks(MAX_KEYS_PER_DELETION) {
+        delete_groups(store, horizon, groups.to_vec()).await?;
     }
     Ok(search_duration)
 }
