@@ -62,3 +62,39 @@ impl AnswerQueue {
         self.answers.is_empty() && self.job_count == 0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Instant;
+
+    use nestsig_records::call::ErrorCode;
+
+    use super::*;
+
+    #[test]
+    fn only_the_successes_of_a_large_write_wait_for_a_job() {
+        let (mut queue, mut actions) = (AnswerQueue::default(), Vec::new());
+        let (sender, receiver) = mpsc::channel();
+        let send_answers = |queue: &mut AnswerQueue| {
+            for result in [Ok(Answer::Erased), Err(CallError::new(ErrorCode::Conflict, ""))] {
+                let sender = sender.clone();
+                let respond: Responder =
+                    Box::new(move |result, _| sender.send(result.is_ok()).unwrap());
+                queue.send_answer(respond, result, Vec::new());
+            }
+            Vec::from_iter(receiver.try_iter())
+        };
+        queue.expect_answers(MIN_JOB_SIZE - 1);
+        assert_eq!(send_answers(&mut queue), [true, false]);
+        queue.expect_answers(MIN_JOB_SIZE);
+        assert_eq!(send_answers(&mut queue), [false]);
+        queue.start_job(&mut actions);
+        assert_eq!(send_answers(&mut queue), [true, false]);
+        // A draining coordinator must not stop before the job has ended.
+        assert!(!queue.is_empty());
+        let Some(Action::RunJob(job)) = actions.pop() else { panic!("expected a job") };
+        drop(job(Instant::now()));
+        assert_eq!(Vec::from_iter(receiver.try_iter()), [true]);
+    }
+}

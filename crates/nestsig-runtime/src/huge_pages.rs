@@ -23,3 +23,19 @@ pub(crate) fn allow_huge_pages() {
         tracing::warn!(%error, "transparent huge pages stay disabled");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_postponed_huge_pages_are_allowed_later() {
+        for is_disabled in [false, true] {
+            set_thp_disable(is_disabled).unwrap();
+            postpone_huge_pages();
+            assert_eq!(get_thp_disable(), Ok(true));
+            allow_huge_pages();
+            assert_eq!(get_thp_disable(), Ok(is_disabled));
+        }
+    }
+}
