@@ -169,12 +169,13 @@ def run_transports() -> None:
 
 
 def run_store_rate() -> None:
-    """100,000 sessions/s on the smallest tree, where the replicated store sets the tail."""
-    for label, options in (("UUIDv7", ""), ("random IDs", "--random-ids")):
-        with start_cluster(
-            format_topology(["a", "b"], {}, {"t": ["a", "b"]}), REPLICATED
-        ) as cluster:
-            duration_s = SETTINGS.duration_s or MAX_DURATION_S
+    """100,000 sessions/s on the smallest tree, also while one of three coordinators is down."""
+    topology = format_topology(["a", "b"], {}, {"t": ["a", "b"]})
+    duration_s = SETTINGS.duration_s or MAX_DURATION_S
+    for label, options in (("UUIDv7", ""), ("random IDs", "--random-ids"), ("one down", "")):
+        with start_cluster(topology, REPLICATED) as cluster:
+            if label == "one down":
+                cluster.stop_process(find_process(cluster, "follower"), signal.SIGKILL)
             print_seconds(measure_load(label, cluster, 100_000, options, duration_s))
 
 

@@ -62,6 +62,8 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [batch-gathering](batch-gathering.md) | Stragglers and the batches of several parents at a child |
 | [fan-out](fan-out.md) | One record of outstanding requests; background aggregation; rejected designs |
 | [job-scheduling](job-scheduling.md) | Arithmetic on the I/O thread, on workers or at idle priority |
+| [coordinator-io-thread](coordinator-io-thread.md) | 100,000 sessions/s on two coordinators |
+| [profile-guided-build](profile-guided-build.md) | A build that fails the constant-time check, and other attempts at a cheaper session |
 | [client-interfaces](client-interfaces.md) | The cost of each client interface |
 | [multi-machine](multi-machine.md) | Bottlenecks and faults on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The phases, the shares and the limits of the main job on 60 machines |

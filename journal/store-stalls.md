@@ -130,7 +130,10 @@ Two signers and three coordinators at 40,000 sessions/s for 30 s, with a retenti
 | Up to 32 pages at once | 36, 109 | 155 | 292 |
 
 Retention and its purges cause no stall. But a page waits for about six store operations in sequence, so by estimate a sweep deletes fewer than 10,000 records/s,
-and a store grows at any higher rate. More pages at once double p99, probably because all three coordinators read and delete the same keys. The next step is one sweeper per store.
+and a store grows at any higher rate. More pages at once double p99, probably because all three coordinators read and delete the same keys. The next step was one sweeper per store.
+
+Now the leader sweeps 8 pages at once, and the other members only up to a horizon that is 60 s old, in case the leader has no retention period. There was a second limit: each page's scan
+counted toward the duty cycle of 5%, so a scan of 1 ms allowed 25,000 deletions/s.
 
 ## Catch-up
 

@@ -41,6 +41,7 @@ use nestsig_store::{Response, StoreError};
 use nestsig_wire::AttemptId;
 use nestsig_wire::machine::{Action, Event, Metric, StateMachine, start_batch_jobs};
 
+pub use self::answer_queue::AnswerExecutor;
 use self::blame::Inquiry;
 pub use self::config::{CoordinatorConfig, TreeConfig};
 use self::connectivity::Connectivity;
@@ -202,6 +203,11 @@ impl Coordinator {
         self.batching.set_wall_clock(now, unix_time);
         self.unix_time = unix_time;
         self.detector.set_unix_time(unix_time);
+    }
+
+    /// Lets `executor` call the responders of large batches.
+    pub fn set_answer_executor(&mut self, executor: AnswerExecutor) {
+        self.tasks.answers.executor = Some(executor);
     }
 
     /// Sets whether the store expects operations to succeed. While it does not, calls are rejected
@@ -691,7 +697,7 @@ impl StateMachine for Coordinator {
         let started_at = self.uptime.map_or(now, |(started_at, _)| started_at);
         self.uptime = Some((started_at, now));
         self.deliver_store_results(now);
-        self.tasks.answers.start_job(actions);
+        self.tasks.answers.flush_batch();
         let Dispatcher { trees, rounds: Rounds { fanout, .. }, .. } = &mut self.dispatcher;
         self.has_started_up = self.has_started_up
             || now - started_at >= STARTUP_GRACE_PERIOD

@@ -361,7 +361,7 @@ impl TaskTable {
 
     /// Returns whether no task is left, not even one that has outlived its call.
     pub(crate) fn is_empty(&self) -> bool {
-        self.entries.slab.is_empty() && self.answers.is_empty()
+        self.entries.slab.is_empty()
     }
 
     pub(crate) fn count_calls(&self) -> usize {

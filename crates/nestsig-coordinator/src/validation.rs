@@ -54,7 +54,8 @@ fn validate_sign_call(call: &SignCall) -> Result<(), CallError> {
 }
 
 fn validate_id(name: &str, id: &str) -> Result<(), CallError> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() | matches!(byte, b'.' | b'_' | b':' | b'-');
+    let is_allowed =
+        |byte: u8| byte.is_ascii_alphanumeric() | matches!(byte, b'.' | b'_' | b':' | b'-');
     // `all` would mispredict a branch for every other digit of a random ID.
     require_valid(id.bytes().fold(true, |is_valid, byte| is_valid & is_allowed(byte)), || {
         let invalid = id.chars().find(|character| !u8::try_from(*character).is_ok_and(is_allowed));

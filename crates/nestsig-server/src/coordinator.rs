@@ -69,6 +69,10 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
     tree_history.restore_trees(&initial, &mut coordinator);
     tree_history.record_trees(&initial);
 
+    let api_runtime = tokio::runtime::Handle::current();
+    coordinator.set_answer_executor(Box::new(move |send_answers| {
+        api_runtime.spawn(async { send_answers() });
+    }));
     let (thread, effect_store) = (IoThread::start()?, store.clone());
     let handle = thread.spawn_node(coordinator, options, move |effect, handle| {
         effect_store.start_request(effect, handle);
