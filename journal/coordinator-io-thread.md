@@ -43,6 +43,7 @@ So the guess is that cache misses dominate, since each session's allocations pas
   128 operations was spent, so lookups, writes and replies waited for many steps.
 - **Huge pages** are within the noise here, apart from the pair without steal time (7%). With three coordinators, p99 was 73, 130 and 58 ms against 161, 94 and 105, at steal times of 1, 12 and 0%
   against 11, 5 and 5%. They [cost 35 MB per process](link-costs.md#each-change-by-itself), so a process allows them only once its jobs move to workers. Series 1 had them from the start.
+  The allocator touches three before `main`, which adds 5.6 MB to every process.
 - **Answers in a job** save 5% of the thread and 1.2 µs on the API's threads, which now get larger batches. They did not lower p99, since the job queues behind arithmetic. In the
   simulator, that cost a coordinator that is short of CPU a tenth of its throughput. The answers therefore run as a task on the API's threads instead, which the table does not include.
 - **Search hints** save 3%. Each change of a window's load searched its samples, about ten times per session.

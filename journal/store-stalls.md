@@ -120,6 +120,9 @@ The store was filled in key order, and then received random keys at 80,000/s. On
 RocksDB logged no write stall in the embedded store, whose slowest record took 43 ms. The replicated one is saturated at this rate, and not by its
 disk: no sync took over 28 ms. The cause is not established. A guess is that a backlog overflows the negative cache, which moves lookups back into the serial apply.
 
+A count supports it: with 32 full entries of backlog, 60% of the keys were evicted before their apply. Four times as many slots, for 6 MB, leave 21%. Clearing a slot only for
+its own key changed nothing, since the repeated lookup overwrites it anyway. The store of 100 million records was not run again.
+
 ## Retention
 
 Two signers and three coordinators at 40,000 sessions/s for 30 s, with a retention of 4 s and a purge delay of 5 s. One run each.

@@ -7,8 +7,8 @@ use std::hash::{BuildHasher, RandomState};
 
 use parking_lot::Mutex;
 
-/// Far more than the keys between their read and their insert. A collision costs one lookup.
-const SLOT_COUNT: usize = 1 << 16;
+/// Eight times the keys between their read and their insert on a member with a backlog. A collision costs one lookup.
+const SLOT_COUNT: usize = 1 << 18;
 
 #[derive(Default)]
 struct Slot {
@@ -87,6 +87,24 @@ mod tests {
         keys.invalidate_key(b"key");
         keys.insert_key(b"key", version);
         assert!(!keys.contains_key(b"key"));
+    }
+
+    /// A member that has fallen behind looks up 32 full log entries ahead of the one that it applies.
+    #[test]
+    fn backlog_of_prefetched_keys_evicts_few_of_them() {
+        const BACKLOG: u32 = 32 * 1024;
+        let (keys, mut miss_count) = (AbsentKeys::new(), 0);
+        let look_up_key = |key: &[u8]| keys.insert_key(key, keys.get_version(key));
+        for index in 0..5 * BACKLOG {
+            look_up_key(&index.to_be_bytes());
+            let Some(key) = index.checked_sub(BACKLOG).map(u32::to_be_bytes) else { continue };
+            if !keys.contains_key(&key) {
+                miss_count += 1;
+                look_up_key(&key);
+            }
+            keys.invalidate_key(&key);
+        }
+        assert!(miss_count < BACKLOG, "{miss_count} misses in {} writes", 4 * BACKLOG);
     }
 
     #[test]
