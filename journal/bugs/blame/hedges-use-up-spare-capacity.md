@@ -39,11 +39,22 @@ without hedging (three seeds). The remaining runs were not traced to bursts one 
 
 With a timeout of 400 ms and 100 to 400 sessions/s of capacity, one run of 1,500 failed, with a rejection after a stall. It was not examined.
 
-**Remainder, open** The test's 20 seeds passed by chance: 5 of 6 other sets of 20 had a late call. With store witnesses, 10 of 200 seeds of about 140 calls have
+**Remainder** The test's 20 seeds passed by chance: 5 of 6 other sets of 20 had a late call. With store witnesses, 10 of 200 seeds of about 140 calls have
 one to six, and with hedging off none of 120. Postponing the hedges of overtaken attempts behind a queue of 1/8 or 1/32 of the time left 10. A limit of 1/64 for probes, with 1/16
-for those hedges, left 5, which so few seeds cannot tell from chance. The test now allows one late call in 400, and `hedges_make_no_short_call_late` is the expected failure.
+for those hedges, left 5, which so few seeds cannot tell from chance.
+
+**Its fix** A probe that loses against the attempt before it postpones the tree's next probes to 1.5 times that attempt's duration, and at most to 8 usual latencies. That age decays in 5 s,
+and halves with each useful hedge. The queue is thus inferred from the probes' results, not from the latest reply.
+
+| Option | Seeds with a late call |
+|---|---|
+| Every needless hedge moves a common least age by 1/16 | 7 of 120 |
+| No hedge of an overtaken attempt before half of the time | 6 of 120 |
+| No probe before 80 ms | 0 of 120 |
+| A needless probe counts in full, up to 4 latencies | 1 of 200 |
+| **Up to 8** | 0 of 200 |
 
 **Cost** If the latest reply was slow by over 56 ms, at the default timeout, a stalled attempt that nothing overtakes waits up to 0.9 s for its hedge. The tail latency with real
 slow leaves was not measured again.
 
-**Tests** `hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity` and `first_short_calls_of_a_slow_tree_get_no_tail_probe` in the simulator, and `queue_postpones_only_a_tail_probe_and_only_until_the_children_stall`.
+**Tests** `hedges_make_no_short_call_late` and `first_short_calls_of_a_slow_tree_get_no_tail_probe` in the simulator, and `queue_postpones_only_a_tail_probe_and_only_until_the_children_stall`.

@@ -28,4 +28,4 @@ Pauses of a signer and held requests did not reproduce it in the simulator. A va
 
 **Remainder, fixed later** Where a round took over 200 ms, a window could still not grow beyond its peak rate. On [60 machines](../../shedding.md#on-60-machines), one coordinator stayed at
 650 calls and 2,500/s while its peers had 12,000, and all three signed 27,000 of 40,000/s with half of the cores idle. A flow's horizon now follows its longest timeout of the last 1 to 2 s,
-so repeats shorten nothing. `repeats_do_not_keep_a_slow_tree_at_its_earlier_rate` had 45% rejections before. Another flow with a short timeout can still hold such a tree at its peak rate.
+so repeats shorten nothing. `repeats_do_not_keep_a_slow_tree_at_its_earlier_rate` had 17% rejections before. Another flow with a short timeout can still hold such a tree at its peak rate.

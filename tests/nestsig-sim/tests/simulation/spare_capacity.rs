@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_coordinator::HedgingPolicy;
-use nestsig_records::call::{Call, ErrorCode};
+use nestsig_records::call::Call;
 use nestsig_sim::{
     COORDINATOR, CallEntry, Capacity, ClusterSpec, Fault, Options, Simulation, Timing,
 };
@@ -30,18 +30,8 @@ fn tail_probes_do_not_use_up_the_spare_capacity() {
     assert_abrupt_load_is_signed([50, 50, 100, 2500]);
 }
 
-#[test]
-fn hedges_at_signers_with_several_cores_do_not_use_up_the_spare_capacity() {
-    let entries =
-        Vec::from_iter((0..20).flat_map(|seed| run_short_calls(HedgingPolicy::Adaptive, seed)));
-    let late_count = count_results(&entries, Some(ErrorCode::OutcomeUnknown));
-    assert_eq!(count_results(&entries, None) + late_count, entries.len());
-    assert!(late_count <= entries.len() / 400, "{late_count} of {} calls are late", entries.len());
-}
-
 /// See `journal/bugs/blame/hedges-use-up-spare-capacity.md`.
 #[test]
-#[should_panic(expected = "expected only [\"ok\"]")]
 fn hedges_make_no_short_call_late() {
     assert_short_calls_are_signed(HedgingPolicy::Adaptive, 200);
 }
