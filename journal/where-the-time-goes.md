@@ -226,3 +226,7 @@ One run of 34 s had updates at 20,000/s, uniform over 40,000 channels, which is 
 - **The group host's pause failed about 15,000 sessions,** although three replicas were up. The first named `regions` with `timeout`. Of the sessions due in the 2 s after it, 5% were signed.
   The three later faults failed at most 110.
 - In all, 61% were signed, the slowest in 12 s, and 34% were rejected. 3% ended as `outcome_unknown`. `54d0663a` did not run this test.
+
+## After shedding
+
+**Question** With [shedding](shedding.md), what do 60 machines sign against `577afc1a`, and where does the time go? Is every session signed while one machine of each role is paused, cut off or loses power?
