@@ -121,9 +121,12 @@ impl Snapshot {
         Parent::connect(&self.device).await
     }
 
-    /// Starts the copy and closes its link to the witness, so that it dials again.
+    /// Starts the copy and closes its link to the witness, so that it dials again. It closes that link before the parent
+    /// connects, or the copy could answer a query through the old link and then lose it.
     pub(crate) async fn restore_disconnected(mut self) -> Parent {
-        self.restore_connected().await
+        self.witness_socket.write_all(&[0]).await.unwrap();
+        drop(self.witness_socket);
+        Parent::connect(&self.device).await
     }
 }
 
