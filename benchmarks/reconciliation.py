@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 
 from cluster import Cluster, Json, fetch_page, start_cluster
-from measurement import LARGE, REPLICATED, SETTINGS, measure_load
+from measurement import LARGE, REPLICATED, SETTINGS, measure_load, print_seconds
 from tail import delay_leaves
 
 RESERVATION_COUNT = 120_000
@@ -163,7 +163,8 @@ def run_bulk_reservations() -> None:
     with start_cluster(LARGE, OPTIONS) as cluster, delay_leaves(cluster, "slow"):
         measure_load("quiet", cluster, SETTINGS.rate)
         for call, items in (("reserve", reservations), ("query", nonces), ("release", nonces)):
-            measure_load(call, cluster, SETTINGS.rate, disturb=partial(send_calls, call, items))
+            disturb = partial(send_calls, call, items)
+            print_seconds(measure_load(call, cluster, SETTINGS.rate, disturb=disturb))
 
 
 SCENARIOS = (run_reconciliation, run_reconciliation_load, run_bulk_reservations)
