@@ -38,3 +38,113 @@ Rejected:
 | Insert the reservation again beside the claim, in place of both of its reads | After a peek at a lost commit, that creates an unconfirmed reservation, or claims another client's. It also writes 400 more bytes to the log. |
 | An erasure starts from a peek | Its tombstone copies the owner and digest. After a failover it would overwrite another record of that ID. |
 | Releases to the holders in place of the two cancellations | The family's cancellation frees unrecorded attempts, and only the attempt's own reaches a device below a restarted group. Both were made cheap instead. |
+
+## Frames and tables
+
+| Finding | Change |
+|---|---|
+| A group forwarded a cancellation at once, with the signing requests before it. Under updates every frame has one, so it never waited for its other parents. Reservations did not wait either. | Both join the batch. |
+| Standbys get only cancellations, and woke up for them every 10 ms per link. | They cause at most one frame per 100 ms. The first after a pause, and releases to the holders, still leave within 10 ms. |
+| Each update caused at least eight hashes and B-tree searches at every replica of a signer, for its four cancellations. | A hash table, and no hash with one parent or an empty table. |
+
+## Each change by itself
+
+`large.toml`, replicated, delayed replies, 20,000 channels, 4,000 sessions/s for 8 s, on 32 threads without IFMA. One build had a switch for each change. Times are in ms, and CPU is per session.
+A cell has one value per round. In the first round, steal time was up to 8%, so it is shown only where it was at most 2%.
+The p99 of such short runs was 97 to 182 without a pattern, since their first second derives most keys.
+
+| Variant | p50 | CPU | Frames/s from the first group replicas; from the standbys |
+|---|---|---|---|
+| Ordinary sessions | 19.5 | 3.54 | 12,376; 219 |
+| `f8b864fd`, on another machine of that kind, where no load was divided | 56, 49 | 5.51, 5.45 | 15,870, 15,967; 3,574, 3,628 |
+| **All changes, and deferred nonces** | **47** | **5.11** | 11,574; 769 |
+| Linearizable first reads | 52, 58 | 5.14, 5.28 | 11,982, 11,567; 965, 958 |
+| Both later reads | 56, 54 | 5.13, 5.22 | 11,392, 11,709; 974, 973 |
+| Cancellations every 10 ms | 58, 51 | 5.37, 5.32 | 12,602, 12,923; 3,644, 3,675 |
+| Reservations and cancellations do not join the batch | 48 | 5.43 | 14,104; 931 |
+| Without deferred nonces, as built | 50 | 5.14 | 12,074; 978 |
+
+The tables had no switch. In profiles, their searches fell from about 0.15 to 0.09 ms at the signers, on different machines.
+
+| Tried and removed | Result |
+|---|---|
+| A reserved nonce waits up to 10 ms for the signatures of its batch | 4% fewer frames, and no clear change in CPU or latency. |
+| One insertion in flight per coordinator | 580 Raft entries/s instead of 732, but a CPU time of 5.20 and a p50 of 50. The guess was that the coordinators' cost follows the entries. It follows the records. |
+| Batches every 6 ms, as for ordinary sessions. An update's four calls make it 12. | p50 37 and 42 against 41 to 43, and CPU 5.59 and 5.69 against 5.06 to 5.20. Both runs also had deferred nonces. |
+| A horizon of 40 ms for reservations | Beside 120,000 reservations, the sessions' p99 was 100 instead of 156, and the reservations took 21 s instead of 12. One pair, with steal time. An update's reservation takes longer than that horizon. |
+
+A first series was useless: in 16 of 24 runs a parent [divided its load](replica-choice.md), which cost 0.7 ms and hid every other effect.
+
+`577afc1a` also ran alternately with `b17ad468`, three times, on 12 cores with IFMA while the machine's other cores were overloaded. The second commit has other changes too.
+
+| Load | Figure | `577afc1a` | `b17ad468` |
+|---|---|---|---|
+| `large.toml`, replicated, 1,500/s for 10 s | p50 | 63, 53, 53 | 46, 37, 38 |
+| | p99 of the slowest kind of call | 108, 89, 84 | 86, 65, 67 |
+| | CPU | 5.91, 6.47, 6.45 | 6.06, 5.93, 5.98 |
+| | p50 of a whole update | 127, 107, 107 | 94, 75, 78 |
+| The same with `--sequential-calls` | p99 of the slowest kind of call | | 70, 69, 81 |
+| | p50 of a whole update | | 151, 145, 150 |
+| `custody.toml`, PostgreSQL, 2,000/s for 8 s | p50 | 38, 44, 43 | 32, 35, 34 |
+| | p99 of the slowest kind of call | 105, 86, 108 | 68, 102, 104 |
+| | The server's CPU in s, with 7 s of ordinary sessions | 11.5, 12.2, 11.8 | 11.1, 11.7, 11.6 |
+| | p50 of those ordinary sessions | 17, 16, 16 | 16, 17, 16 |
+
+## Results
+
+`b599022e` with delayed replies, on 32 threads without IFMA and with at most 1% steal time. These are single runs, and most are too short to show that a rate is sustained.
+Updates used 120,000 channels in the first two rows, and 40,000 otherwise. Their p99 is that of the slowest kind of call.
+
+| 4,000 sessions/s | Seconds of ordinary sessions; of updates | p99 | **Ratio, target 2** | CPU | **Ratio, target 1.25** |
+|---|---|---|---|---|---|
+| `large.toml`, replicated | 15; 60 | 38; 99 | **2.6** | 3.69; 5.39 | **1.46** |
+| `large.toml`, embedded | 10; 30 | 22; 71 | **3.2** | 2.90; 3.99 | **1.38** |
+| `wide.toml`, replicated | 8; 15 | 24; 55 | **2.3** | 2.59; 4.09 | **1.58** |
+| 30 signers at depth 4 below 14 groups, replicated | 8; 15 | 26; 92 | **3.5** | 3.69; 5.41 | **1.47** |
+
+Every session was signed in time. In the first row, one second of ordinary sessions had a p99 of 72 and the others 26 to 29, against which the ratio is 3.5. Standbys signed 3% of its updates.
+
+| `large.toml`, 8 to 15 s per rate | Replicated | Embedded |
+|---|---|---|
+| Ordinary sessions | p99 83 at 10,500/s, and 598 at 13,000 | |
+| Updates | p99 99 at 4,000/s, and 260 at 5,000 | 71 at 4,000, and 174 at 6,500 |
+| **Held rate's ratio, target 50%** | **About 38%** | Not measured |
+| Most sessions signed in time per second | 6,411 of 7,000 | All of 10,000 |
+| Signed in time under overload | 5,993 of 25,000 | 9,129 of 28,000 |
+| **Its ratio, target 80%** | **93%** | **92%** |
+
+Every other call under overload got `overloaded`. On 12 cores of a busy machine, 4,446 of 14,000 were signed against 4,950 of 5,500, and 2% of the errors were `outcome_unknown`.
+
+| `bulk-reservations`: 120,000 calls, 2,000 at a time | Duration, s | p99 of 4,000 sessions/s, otherwise 28 |
+|---|---|---|
+| Reserve | 11.8 | 133 to 184 in each second |
+| Query | 17.2 | 35 to 39 |
+| Release | 4.4 | 83 to 164 |
+
+No session was missed, but **reservations and releases still delay sessions** by about the time of the calls in flight. The former saturate the shared cores, and the latter one coordinator's store.
+The query is probably limited by its client, whose batches each wait for a delayed reply.
+
+## Roofline
+
+The extra CPU per session, in ms, from `perf record` in the first 5 s of runs at 4,000/s. The key cache is then cold.
+
+| Work | Signers | Groups | Coordinators | Avoidable? |
+|---|---|---|---|---|
+| Curve arithmetic | 0.34 | 0.12 | 0.11 | No. By [`role_costs`](arithmetic-per-session.md#result), the counterparty's level costs the tree 0.20. A new channel costs it 1.4, which is 0.17 per session over 60 s. |
+| SHA-256 | 0.04 | 0.01 | | Mostly the binding's digest |
+| Tables of reserved nonces, labels and joined requests | 0.09 | 0.03 | | The ordered index of labels, about a third, could be built on demand. |
+| RocksDB | | | 0.09 | An update writes six records where two sessions write two. |
+| The rest: allocation, copies, twice the calls, three times the Raft entries | 0.01 | 0.08 | 0.17 | No symbol exceeds 0.02. |
+
+That explains 1.1 of the 1.6 ms that the same load showed in the processes' counters. The store's witnesses add 0.1, and the coordinators' counters show 0.25 more than their profile, which had steal time.
+The unavoidable rows come to about 0.6 ms, a ratio of 1.16, so the target is not beyond the floor. No single step that we found closes the gap.
+
+Completing our commitment takes one commit more than an ordinary session, about 9 ms, so the floor of the p99's ratio is about 1.3. The rest is in the tree: signing theirs now has the steps
+of an ordinary session, and still takes 45 ms against 20. Its batches wait twice as long, hold 1.7 times the sessions and the reservations too, and pass each level serially, while 22 of the 32 threads are busy.
+
+Not built:
+
+- **A conditional insertion,** so that the claim and the outcome share a commit. It changes three stores and the Raft log, for about 8 ms of one call.
+- **An outcome that requires its claim's links,** in place of the claim's wait for the witnesses. It saves one round trip to them.
+- **A reservation's arithmetic on background threads,** like a refill's. About 1 ms per level would leave the sessions' path.
+- **A limit on bulk calls in flight** that applies only while they outnumber the sessions.

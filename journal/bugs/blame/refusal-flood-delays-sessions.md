@@ -13,6 +13,9 @@ It was seen only where the processes share their cores. In the simulator each ha
 **Fix** The calls of one client and tree share a refusal. After one, the coordinator sends a single call as a probe, 20 ms later. Its refusal answers every call that had arrived before its first round,
 so a reservation that follows a release never gets an older refusal. A success starts two more calls, and any other result, or a quarter of a call's time, starts all. Nothing is rejected.
 
+On four cores with `custody.toml`, in three alternating runs of 4 s, the sessions' median was 647 to 720 ms before and 27 to 31 ms after, against 7 to 10 without a flood. The flood got over 300,000 refusals
+per run instead of under 8,000, and answering them is the remaining load.
+
 A first attempt let the coordinator start only 500 calls/s of a flow whose latest round a child had refused, while that child also signed. It cut the refusals to about 6,000 in 9 s, but failed in two ways:
 
 - It rejects calls at signers with spare capacity, which the simulator's check of rejections forbids.
