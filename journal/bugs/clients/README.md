@@ -15,6 +15,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [An erasure that answered `not_found` erased a later signature](answered-erasure-erases-later-session.md)
 - [The example approver's sighash types depended on the input count](approver-sighash-all-depends-on-input-count.md)
 - [A wrong clock freed the example approver's limit](approver-started-with-clock-behind-forgets-spends.md)
+- [The approver trusted a txid that an input could change](approver-trusts-malleable-txid.md)
 - [A backlog in the client starved its replies](backlog-starves-replies.md)
 - [With a slow resolver, most commands could never succeed](cli-fails-with-slow-resolver.md)
 - [Without a coordinator, the CLI ignored its timeout](cli-ignores-timeout-without-coordinator.md)

@@ -1,6 +1,6 @@
 //! The rules of `[channels]` that need no state.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bitcoin::hashes::{Hash, sha256};
 use nestsig_bolt::{
     ChannelParameters, Commitment, DescribedTransaction, Description, FundingSpend,
@@ -9,7 +9,7 @@ use nestsig_proto::v1::ApproveRequest;
 use serde::Serialize;
 
 use super::Details;
-use super::transaction::VerifiedTransaction;
+use super::transaction::{VerifiedTransaction, find_malleable_input};
 use crate::config::contains_channel;
 use crate::policy::{ChannelPolicy, Policy};
 use crate::state::{
@@ -59,6 +59,9 @@ pub(super) fn inspect_description(
             ChannelAction::Close(Close { returned_sat, fee_sat: transaction.fee_sat, max_fee_sat })
         }
         DescribedTransaction::Splice(_) => {
+            if let Some(index) = find_malleable_input(&spend.spent_outputs) {
+                bail!("psbt: input {index} is not native segwit, so the splice's txid can change");
+            }
             let (transaction, returned_sat) = inspect_outputs(policy, "splice", spend, details)?;
             let outputs =
                 (0..transaction.outputs.len()).map(|index| transaction.get_output_coin(index));

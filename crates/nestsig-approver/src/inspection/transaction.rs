@@ -23,7 +23,7 @@ const PREIMAGE_BYTES: usize = 175;
 pub(super) struct VerifiedTransaction {
     /// Equal for all inputs of one transaction.
     pub(super) id: [u8; 32],
-    /// A summary hides it.
+    /// A summary hides it, and a `scriptSig` would change it.
     pub(super) txid: Option<Txid>,
     pub(super) inputs: Vec<Coin>,
     pub(super) outputs: Vec<TxOut>,
@@ -47,7 +47,8 @@ impl VerifiedTransaction {
         let txid = transaction.compute_txid();
         let inputs = std::iter::zip(&transaction.input, spent_outputs)
             .map(|(input, spent)| create_coin(Some(input.previous_output), spent));
-        Self::new(txid.to_byte_array(), Some(txid), inputs.collect(), transaction.output)
+        let final_txid = find_malleable_input(spent_outputs).is_none().then_some(txid);
+        Self::new(txid.to_byte_array(), final_txid, inputs.collect(), transaction.output)
     }
 
     fn new(
@@ -121,6 +122,11 @@ impl VerifiedTransaction {
             predict_weight(inputs, self.outputs.iter().map(|output| output.script_pubkey.len()));
         weight.to_vbytes_ceil() * u64::from(fee_rate)
     }
+}
+
+/// Returns the index of an input that may have a `scriptSig`. The txid covers that, but no sighash does.
+pub(super) fn find_malleable_input(spent_outputs: &[TxOut]) -> Option<usize> {
+    spent_outputs.iter().position(|output| !output.script_pubkey.is_witness_program())
 }
 
 fn create_coin(outpoint: Option<OutPoint>, output: &TxOut) -> Coin {

@@ -1,9 +1,10 @@
 //! Transactions that create a funding output: from the wallet, from a channel, or from both.
 
-use bitcoin::TapSighashType;
+use bitcoin::hashes::Hash;
+use bitcoin::{PubkeyHash, ScriptBuf, ScriptHash, TapSighashType, TxOut};
 
 use crate::fixture::{
-    COLD_STORAGE, Fixture, THIEF, create_output, create_psbt, create_wallet_input,
+    COLD_STORAGE, EXCHANGE, Fixture, THIEF, create_output, create_psbt, create_wallet_input,
     derive_wallet_key, request_first_input, request_input,
 };
 use crate::requests::{CAPACITY_SAT, Channel};
@@ -136,4 +137,35 @@ async fn wallet_and_channel_cannot_claim_the_same_output() {
         ["wallet", "channels", "funding"].map(|limit| fixture.read_used_amount(limit)),
         [600, 0, 1_000_000]
     );
+}
+
+#[tokio::test]
+async fn input_that_changes_the_txid_funds_no_channel() {
+    // No sighash covers a `scriptSig`, so the confirmed output would have another outpoint, and no commitments.
+    let scripts = [
+        ScriptBuf::new_p2pkh(&PubkeyHash::all_zeros()),
+        ScriptBuf::new_p2sh(&ScriptHash::all_zeros()),
+    ];
+    for script_pubkey in scripts {
+        let (fixture, old) = (Fixture::start(), Channel::new(5));
+        fixture.update_channel(&old, 0, BALANCE_SAT).await;
+        let (outpoint, output) = create_wallet_input("foreign", 600);
+        let foreign_input = (outpoint, TxOut { script_pubkey, ..output });
+
+        let mut spliced = Channel::new(6);
+        let psbt = spliced.create_funding(vec![old.get_input(), foreign_input.clone()], &[]);
+        fixture.update_channel(&spliced, 0, BALANCE_SAT).await;
+        fixture.assert_refused(&old.request_splice(&psbt), "input 1 is not native segwit").await;
+
+        let mut funded = Channel::new(7);
+        let inputs = vec![create_wallet_input("coin", CAPACITY_SAT), foreign_input.clone()];
+        let psbt = funded.create_funding(inputs, &[]);
+        fixture.update_channel(&funded, 0, CAPACITY_SAT).await;
+        fixture.assert_refused(&request_first_input(&psbt), "allowed_destinations").await;
+
+        let inputs = vec![create_wallet_input("coin", 10_000), foreign_input];
+        let psbt = create_psbt(inputs, vec![create_output(EXCHANGE, 10_000)]);
+        fixture.assert_approved(&request_first_input(&psbt)).await;
+        assert_eq!(fixture.read_audit_log().last().unwrap().get("txid"), None);
+    }
 }
