@@ -49,6 +49,7 @@ Reserved nonces, their quotas and their release.
 - [A coordinator of 8f30687 deleted the release that follows a claim](old-coordinator-deletes-late-release.md)
 - [An old coordinator misread two new nonce records](old-coordinator-misreads-new-records.md)
 - [An overload lost reserved nonces](overload-consumes-reserved-nonces.md)
+- [One parent could block another's cancellation of a shared reservation](parent-blocks-cancellation.md)
 - [A pause of one leaf cost reserved nonces at another's rate limit](pause-releases-claims-above-rate-limit.md)
 - [A paused coordinator blamed a healthy child](paused-coordinator-blames-healthy-child.md)
 - [A peer that lacked the holder's address confirmed a cancellation](peer-checkpoint-leaks-quota.md)

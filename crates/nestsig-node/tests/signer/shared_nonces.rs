@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use nestsig_node::signer::ReplicationSettings;
-use nestsig_wire::machine::{Action, Event, LinkId, PeerId};
+use nestsig_wire::machine::{Action, Event, LinkId, PeerId, StateMachine};
 use nestsig_wire::{ParentRecord, RequestHeader, SignRequest};
 
 use crate::network::*;
@@ -156,6 +156,8 @@ fn freeze_withholds_the_signature_until_it_is_lifted() {
     check_each_stage(freeze_signer, |replicas, request, reply, stage| {
         assert_eq!(reply, Some(REFUSED), "{stage:?}");
         let network = &mut replicas.networks[0];
+        let description = network.signer.describe_partial_service().unwrap();
+        assert!(description.starts_with("is frozen"), "{stage:?}: {description}");
         network.signer.unfreeze(network.now);
         network.run_until_idle();
         replicas.run_for(Duration::from_millis(100));
