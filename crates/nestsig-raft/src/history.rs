@@ -69,6 +69,12 @@ impl History {
         self.last_log_id <= last_log_id && !last_log_id.is_some_and(|id| self.contradicts(id))
     }
 
+    /// Returns whether each of the ascending `log_ids` is the applied entry at its index, or has a later index.
+    pub(crate) fn matches_entries(&self, log_ids: impl Iterator<Item = LogId>) -> bool {
+        let mut applied_ids = log_ids.take_while(|id| Some(id.index) <= self.last_log_id.index());
+        !applied_ids.any(|log_id| self.contradicts(log_id))
+    }
+
     /// Returns whether no log contains both this history and `log_id`.
     pub(crate) fn contradicts(&self, log_id: LogId) -> bool {
         let preceding_count = self.term_starts.partition_point(|start| start.index <= log_id.index);
@@ -122,7 +128,8 @@ impl ForkDetector {
         ReplicationError::Diverged(self.get_divergence().unwrap_or_default())
     }
 
-    /// After a fork, the side that lacks a membership change stops, or else both do.
+    /// After a fork, the side that lacks a membership change stops, or else the one that ends in the earlier term.
+    /// That is the member which was missing when the others rejoined through the witnesses.
     /// [`ReplicationError::Diverged`] means that the caller must stop.
     pub(crate) fn check_caller(&self, store_id: Option<StoreId>, caller: &History) -> Result<()> {
         let own = self.history.lock();
@@ -133,12 +140,10 @@ impl ForkDetector {
             let message = "the call has a conflicting history, and lacks this member's store ID";
             return Err(ReplicationError::from_unavailable(message));
         }
-        if own.membership_index <= caller.membership_index {
-            self.report_divergence(reason.clone());
-        }
-        if caller.membership_index <= own.membership_index {
+        if (caller.membership_index, caller.last_log_id) < (own.membership_index, own.last_log_id) {
             return Err(ReplicationError::Diverged(reason));
         }
+        self.report_divergence(reason);
         Ok(())
     }
 }

@@ -71,7 +71,7 @@ async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Response
             }
         }
         Request::Append(first_request) => {
-            return Ok(append_entries(&*member.get_replica()?, first_request, requests));
+            return append_entries(&member, first_request, requests);
         }
         Request::Vote { request, is_pre_vote } => {
             Response::Vote(member.get_replica()?.handle_vote(request, is_pre_vote).await?)
@@ -178,20 +178,31 @@ fn parse_request(member: &Member, frame: &[u8]) -> Result<(Envelope, Option<Exte
     Ok((Envelope { version, store_id, target_id, request }, extension))
 }
 
+/// Ends the call at a request that differs from an applied entry, which openraft would take for a match. The leader's
+/// next call has its current history, and so reveals a fork.
 fn append_entries(
-    replica: &Replica,
+    member: &Member,
     first_request: AppendEntriesRequest<Types>,
     requests: Requests,
-) -> Responses {
-    let later_requests = tokio_stream::StreamExt::map_while(requests, |request| match request {
-        Ok(Request::Append(request)) => Some(request),
-        _ => None,
-    });
+) -> Result<Responses> {
+    let (replica, fork_detector) = (member.get_replica()?, member.fork_detector.clone());
+    let is_consistent = move |request: &AppendEntriesRequest<Types>| {
+        let log_ids = request.entries.iter().map(|entry| entry.log_id);
+        fork_detector.history.lock().matches_entries(request.prev_log_id.into_iter().chain(log_ids))
+    };
+    if !is_consistent(&first_request) {
+        return Err(ReplicationError::from_unavailable(
+            "the request differs from an applied entry",
+        ));
+    }
+    let later_requests =
+        tokio_stream::StreamExt::map_while(requests, move |request| match request {
+            Ok(Request::Append(request)) => Some(request).filter(&is_consistent),
+            _ => None,
+        });
     let results = replica.raft.stream_append(stream::iter([first_request]).chain(later_requests));
-    results
-        .map_ok(|result| Response::Append(result.map_err(Into::into)))
-        .map_err(ReplicationError::from_unavailable)
-        .boxed()
+    let responses = results.map_ok(|result| Response::Append(result.map_err(Into::into)));
+    Ok(responses.map_err(ReplicationError::from_unavailable).boxed())
 }
 
 /// Deletes the entries that precede the snapshot's `position` but have a higher term, and so were never

@@ -58,6 +58,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A repeated removal reported a failure](repeated-remove-reports-failure.md)
 - [A replaced block keeps an erased signature](replaced-block-keeps-erased-signature.md)
 - [A replicated store never deleted a write intent](replicated-store-keeps-write-intents.md)
+- [A returning member stopped the majority that had rejoined without it](returning-member-stops-rejoined-majority.md)
 - [SIGTERM was ignored during start-up](sigterm-ignored-during-start.md)
 - [One coordinator's slow link blocked another's inserts](slow-postgres-link-blocks-other-coordinator.md)
 - [Slow syncs prevented every election](slow-syncs-prevent-election.md)

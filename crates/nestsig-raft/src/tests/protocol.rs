@@ -71,6 +71,33 @@ async fn invalid_requests_are_refused_with_their_cause() {
     cluster.crash_all().await;
 }
 
+/// A leader's history is only in the first frame of its call, and can be older than the fork.
+#[tokio::test]
+async fn append_that_differs_from_an_applied_entry_is_not_acknowledged() {
+    let cluster = Cluster::create_running(1).await;
+    cluster.insert_records(0, 0..1).await;
+    let applied = cluster.get_replica(0).unwrap().state_machine.get_applied_log_id().unwrap();
+    let vote = Vote::new_committed(applied.leader_id.term + 1, 1);
+    let encode_append = |prev_log_id| {
+        let append =
+            AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit: None };
+        let request = Request::Append(append);
+        encode(&Envelope { version: 2, store_id: None, target_id: 0, request }).unwrap()
+    };
+    let forked = encode_append(Some(LogId::new(vote.leader_id, applied.index)));
+    for frames in [vec![forked.clone()], vec![encode_append(None), forked]] {
+        let expected_count = frames.len() - 1;
+        let endpoint = cluster.create_endpoint();
+        let responses = endpoint.exchange_frames("0", stream::iter(frames).boxed()).await.unwrap();
+        let responses: Vec<_> = responses
+            .map(|frame| decode::<Result<Response>>(&frame.unwrap()).unwrap())
+            .collect()
+            .await;
+        assert_eq!(responses.iter().flatten().count(), expected_count);
+    }
+    cluster.crash_all().await;
+}
+
 #[tokio::test]
 async fn grpc_peers_must_have_the_coordinator_name() {
     use nestsig_proto::v1::replication_client::ReplicationClient;
