@@ -34,6 +34,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [api-quotas](api-quotas.md) | What a peer can make the API hold |
 | [approver](approver.md) | Limits on wallet spends and channels, against a node that lies |
 | [psbt-policy-data](psbt-policy-data.md) | Showing a large transaction to an approver |
+| [session-history](session-history.md) | Listing sessions without an index entry for each, and naming the slow node |
 | [psbt-version-2](psbt-version-2.md) | Why version 2 is converted around the `bitcoin` crate |
 | [psbt-musig](psbt-musig.md) | BIP-373 and recovery paths without a change at the signers |
 | [backup-shares](backup-shares.md) | A signer's backup that no single holder can open |

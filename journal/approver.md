@@ -59,6 +59,9 @@ Three replicas ask each question, so equal requests share one inspection and one
 limit is a capability, and a child without it gets the field empty. Deltas between commitments would fit in 4,096 bytes only on average, and the
 approver would have to hold every HTLC. Requests above 2 KiB are inspected on half of the cores, apart from the others.
 
+Under a backlog, the HTTP/2 library closed connections with `too_many_data_frames`: many small unread requests exhaust a budget that follows from the
+connection's window. The approver and the channel service now use a window of 64 MiB.
+
 ## Not built
 
 Sweep keys in the tree, and a commitment signature that only the approver releases. Without them a compromised node can still force-close, as the security model says.

@@ -13,10 +13,12 @@ const NO_DERIVED_JSON: &[&str] = &["Call", "CallBatch", "Reply", "ReplyBatch", "
 /// Fields that the HTTP API takes from the URL's path, and rejects in a body or a query.
 const URL_PATH_FIELDS: &[&str] = &[
     "CounterpartySignRequest.session_id",
+    "ExplainSessionRequest.session_id",
     "GetFundingKeyRequest.tree",
     "GetKeyRequest.tree",
     "GetNonceEpochRequest.tree",
     "ListNoncesRequest.tree",
+    "ListSessionsRequest.tree",
     "NonceRequest.nonce_id",
     "ReserveNonceRequest.nonce_id",
     "SessionRequest.session_id",
@@ -41,6 +43,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         builder = file.message_type.iter().fold(builder, derive_json);
     }
     builder
+        // It would enlarge every reply.
+        .boxed(".nestsig.v1.Reply.response.session_details")
         .type_attribute(
             ".nestsig.v1.Reply.response",
             "#[derive(serde::Serialize)] #[serde(untagged)]",

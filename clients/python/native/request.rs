@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 
 use nestsig_client::{
-    Bytes, CounterpartySignRequest, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest,
-    GetStatusRequest, NonceRequest, Request, ReserveNonceRequest, SessionRequest, SignRequest,
-    Taproot,
+    Bytes, CounterpartySignRequest, ExplainSessionRequest, GetFundingKeyRequest, GetKeyRequest,
+    GetNonceEpochRequest, GetStatusRequest, ListSessionsRequest, NonceRequest, Request,
+    ReserveNonceRequest, SessionRequest, SignRequest, Taproot,
 };
 use nestsig_proto::limits::{MAX_TIMEOUT_MS, MAX_WAIT_MS, MIN_TIMEOUT_MS};
 use pyo3::buffer::PyBuffer;
@@ -62,6 +62,18 @@ pub(crate) fn parse_request(method: &str, fields: &Bound<'_, PyDict>) -> PyResul
             timeout_ms,
         }),
         "get_session" => Request::GetSession(get_session()?),
+        "list_sessions" => Request::ListSessions(ListSessionsRequest {
+            tree: get_text("tree")?,
+            since_ms: fields.find("since_ms", "int", |value| value.extract().ok())?,
+            page_size: fields.find_integer("page_size", 1..=nestsig_client::MAX_PAGE_SIZE)?,
+            page_token: fields.find("page_token", "str", |value| value.extract().ok())?,
+            channel,
+            timeout_ms,
+        }),
+        "explain_session" => Request::ExplainSession(ExplainSessionRequest {
+            session_id: get_text("session_id")?,
+            timeout_ms,
+        }),
         "erase_session" => Request::EraseSession(get_session()?),
         "reserve_nonce" => {
             let (nonce_id, tree) = (get_text("nonce_id")?, get_text("tree")?);

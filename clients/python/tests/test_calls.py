@@ -5,6 +5,9 @@ import contextlib
 import functools
 import queue
 import threading
+from datetime import UTC, datetime, timedelta
+from functools import partial
+from hashlib import sha256
 
 import pytest
 from coincurve import PublicKeyXOnly
@@ -75,6 +78,29 @@ def test_reservations_are_consumed_and_released(client: nestsig.Client) -> None:
     assert released == client.get_nonces(["nonce-500"], timeout_ms=TIMEOUT_MS)
     assert client.get_nonce("nonce-500", timeout_ms=TIMEOUT_MS).state == "released"
     assert client.get_nonce_epoch("main", known_epoch=bytes(16)) != bytes(16)
+
+
+def test_sessions_are_listed_in_pages_and_explained(client: nestsig.Client) -> None:
+    since = datetime.now(UTC) - timedelta(seconds=1)
+    for index in range(3):
+        client.sign(
+            f"listed-{index}", tree="main", channel=4242, message=b"a", timeout_ms=TIMEOUT_MS
+        )
+    list_page = partial(client.list_sessions, tree="main", channel=4242, timeout_ms=TIMEOUT_MS)
+    pages = [list_page(since=since, page_size=2)]
+    while token := pages[-1].next_page_token:
+        pages.append(list_page(since=since, page_size=2, page_token=token))
+    sessions = [session for page in pages for session in page.sessions]
+    assert [session.session_id for session in sessions] == ["listed-0", "listed-1", "listed-2"]
+
+    details = client.explain_session("listed-0", timeout_ms=TIMEOUT_MS)
+    assert details == sessions[0]
+    assert (details.outcome, details.message_id) == ("signed", sha256(b"a").digest()[:16])
+    assert since < details.time <= datetime.now(UTC)
+    assert details.slowest_path[0] in {"alice", "pair"}
+    assert list_page(since=since + timedelta(days=1)).sessions == ()
+    with pytest.raises(nestsig.InvalidRequestError, match="zone"):
+        list_page(since=since.replace(tzinfo=None))
 
 
 def test_status_lists_the_top_level(client: nestsig.Client) -> None:

@@ -21,6 +21,8 @@ EXAMPLES = {
     "Bytes33": GENERATOR.hex(),
     "Bytes66": GENERATOR.hex() * 2,
 }
+# The session that an earlier path has signed and erased.
+ID_OVERRIDES = {"/v1/session-details/{id}": "sessions"}
 STATIC_PATHS = {"/v1/ping", "/v1/openapi.json"}
 
 JsonObject = dict[str, Any]
@@ -37,7 +39,7 @@ class Checker:
         _, self.document = self.send_request("get", "/v1/openapi.json", {})
 
     def send_request(self, method: str, path: str, fields: object) -> tuple[int, JsonObject]:
-        url = self.url + path.format(tree="main", id=path.split("/")[2])
+        url = self.url + path.format(tree="main", id=ID_OVERRIDES.get(path, path.split("/")[2]))
         request = urllib.request.Request(url, method=method.upper())
         if method in ("put", "post"):
             request.data = json.dumps(fields).encode()

@@ -60,6 +60,8 @@ impl AuditEntry {
                 ("sign_with_counterparty", Some(&request.message))
             }
             Request::GetSession(_) => ("get_session", None),
+            Request::ListSessions(_) => ("list_sessions", None),
+            Request::ExplainSession(_) => ("explain_session", None),
             Request::EraseSession(_) => ("erase_session", None),
             Request::ReserveNonce(_) => ("reserve_nonce", None),
             Request::GetNonce(_) => ("get_nonce", None),

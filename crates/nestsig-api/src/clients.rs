@@ -48,7 +48,8 @@ impl ClientTable {
             let is_restricted =
                 unrestricted.map(|old| old.is_restricted.clone()).unwrap_or_default();
             let (config, queries) = (config.clone(), ClientQueries::default());
-            (name, Arc::new(Client { caller, config, queries, is_restricted }))
+            let listing_queue_head = Default::default();
+            (name, Arc::new(Client { caller, config, queries, listing_queue_head, is_restricted }))
         });
         self.0 = clients.collect();
         previous.values().for_each(|old| old.is_restricted.store(true, SeqCst));
@@ -66,6 +67,8 @@ impl ClientTable {
 pub(crate) struct Client {
     pub(crate) caller: Arc<Caller>,
     pub(crate) queries: ClientQueries,
+    /// Held while a listing waits for its permit, so that clients are served round robin.
+    pub(crate) listing_queue_head: tokio::sync::Mutex<()>,
     config: ClientConfig,
     /// Whether a later reload has withdrawn a permission of `config`.
     is_restricted: Arc<AtomicBool>,
@@ -80,6 +83,10 @@ impl Client {
         }
         let message = format!("the client `{}` lost permissions during the call", self.config.name);
         Response::Error(Error::new(ErrorCode::OutcomeUnknown, message))
+    }
+
+    pub(crate) fn get_id_prefix(&self) -> &str {
+        self.config.id_prefix.as_deref().unwrap_or_default()
     }
 
     pub(crate) fn authorize_call(&self, request: &Request) -> Result<(), Error> {
@@ -119,7 +126,9 @@ fn get_call_kind(request: &Request) -> CallKind {
     match request {
         Request::GetKey(_) | Request::GetFundingKey(_) => CallKind::GetKey,
         Request::Sign(_) => CallKind::Sign,
-        Request::GetSession(_) => CallKind::GetSession,
+        Request::GetSession(_) | Request::ListSessions(_) | Request::ExplainSession(_) => {
+            CallKind::GetSession
+        }
         Request::EraseSession(_) => CallKind::Erase,
         Request::SignWithCounterparty(_)
         | Request::ReserveNonce(_)

@@ -62,6 +62,14 @@ pub(crate) fn parse_request(request: Request) -> Result<(Call, Duration)> {
             (timeout_ms, Call::ListNonces { tree, page_token: page_token.unwrap_or_default() })
         }
         Request::GetNonceEpoch(request) => (None, Call::GetNonceEpoch { tree: request.tree }),
+        Request::ExplainSession(v1::ExplainSessionRequest { session_id, timeout_ms }) => {
+            (timeout_ms, Call::ExplainSession { session_id })
+        }
+        Request::ListSessions(_) => {
+            return Err(create_invalid_request_error(
+                "a listing does not run on the coordinator's thread",
+            ));
+        }
         Request::GetStatus(_) => (None, Call::GetStatus),
     };
     Ok((call, Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).into())))
@@ -167,6 +175,9 @@ fn convert_answer(answer: Answer) -> Response {
             public_nonce: session.partial.map(|(nonce, _)| copy_bytes(nonce)),
             partial_signature: session.partial.map(|(_, signature)| copy_bytes(signature)),
         }),
+        Answer::Explanation(session) => {
+            Response::SessionDetails(crate::history::convert_details(session.0, session.1).into())
+        }
         Answer::Erased => Response::Erasure(v1::Erasure { erased: true }),
         Answer::Reservation(reservation) => Response::Reservation(v1::Reservation {
             funding_key: copy_bytes(reservation.funding_key),
@@ -215,7 +226,7 @@ pub(crate) fn convert_funding_key(response: Response) -> Response {
     }
 }
 
-fn convert_error(error: CallError) -> v1::Error {
+pub(crate) fn convert_error(error: CallError) -> v1::Error {
     let code = match error.code {
         ErrorCode::Failed => v1::ErrorCode::Failed,
         ErrorCode::NonceLost => v1::ErrorCode::NonceLost,
@@ -232,7 +243,7 @@ fn convert_error(error: CallError) -> v1::Error {
     v1::Error { code: code.into(), message: error.message, culprits }
 }
 
-fn convert_culprit(Culprit { path, reason, sealed_report }: Culprit) -> v1::Culprit {
+pub(crate) fn convert_culprit(Culprit { path, reason, sealed_report }: Culprit) -> v1::Culprit {
     v1::Culprit { path, reason: reason.to_string(), sealed_report }
 }
 

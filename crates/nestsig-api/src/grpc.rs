@@ -113,7 +113,7 @@ macro_rules! implement_coordinator {
                 let (origin, request) = split_request(request)?;
                 let request = call::Request::$variant(request);
                 match self.0.execute_call(&origin, request).await {
-                    reply::Response::$response(response) => Ok(Response::new(response)),
+                    reply::Response::$response(response) => Ok(Response::new(response.into())),
                     reply::Response::Error(error) => Err(error.into()),
                     _ => Err(Status::internal(concat!("expected a ", stringify!($response)))),
                 }
@@ -128,6 +128,8 @@ implement_coordinator! {
     sign: Sign(SignRequest) -> Session,
     sign_with_counterparty: SignWithCounterparty(CounterpartySignRequest) -> Session,
     get_session: GetSession(SessionRequest) -> Session,
+    list_sessions: ListSessions(ListSessionsRequest) -> SessionPage,
+    explain_session: ExplainSession(ExplainSessionRequest) -> SessionDetails,
     erase_session: EraseSession(SessionRequest) -> Erasure,
     reserve_nonce: ReserveNonce(ReserveNonceRequest) -> Reservation,
     get_nonce: GetNonce(NonceRequest) -> NonceStatus,

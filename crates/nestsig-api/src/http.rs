@@ -14,9 +14,9 @@ use nestsig_proto::limits::MAX_REQUEST_BYTES;
 use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{
-    CounterpartySignRequest, Error, ErrorCode, GetFundingKeyRequest, GetKeyRequest,
-    GetNonceEpochRequest, ListNoncesRequest, NonceRequest, ReserveNonceRequest, SessionRequest,
-    SignRequest,
+    CounterpartySignRequest, Error, ErrorCode, ExplainSessionRequest, GetFundingKeyRequest,
+    GetKeyRequest, GetNonceEpochRequest, ListNoncesRequest, ListSessionsRequest, NonceRequest,
+    ReserveNonceRequest, SessionRequest, SignRequest,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,12 @@ pub(crate) fn build_router(api: Api) -> Router {
         route_call(M::PUT, |session_id, input| Request::Sign(SignRequest { session_id, ..input }));
     let get_session = route_call(M::GET, |session_id, input| {
         Request::GetSession(SessionRequest { session_id, ..input })
+    });
+    let list_sessions = route_call(M::GET, |tree, input| {
+        Request::ListSessions(ListSessionsRequest { tree, ..input })
+    });
+    let explain_session = route_call(M::GET, |session_id, input| {
+        Request::ExplainSession(ExplainSessionRequest { session_id, ..input })
     });
     let erase_session = route_call(M::DELETE, |session_id, input| {
         Request::EraseSession(SessionRequest { session_id, ..input })
@@ -89,6 +95,8 @@ pub(crate) fn build_router(api: Api) -> Router {
         .route("/v1/trees/{tree}/nonce-epoch", nonce_epoch)
         .route("/v1/trees/{tree}/nonces", list_nonces)
         .merge(route_id("/v1/sessions/", sign.merge(get_session).merge(erase_session)))
+        .route("/v1/trees/{tree}/sessions", list_sessions)
+        .merge(route_id("/v1/session-details/", explain_session))
         .merge(route_id("/v1/counterparty-sessions/", sign_with_counterparty))
         .merge(route_id("/v1/nonces/", reserve_nonce.merge(get_nonce).merge(release_nonce)))
         .route("/v1/nonce-batches/reserve", reserve_nonces)

@@ -7,6 +7,7 @@ mod audit;
 mod clients;
 mod convert;
 mod grpc;
+mod history;
 mod http;
 mod metering;
 mod metrics;

@@ -11,6 +11,7 @@ use nestsig_proto::v1::call::Request;
 use nestsig_proto::v1::reply::Response;
 use nestsig_proto::v1::{Error, ErrorCode, GetNonceEpochRequest};
 use nestsig_records::call::{Call, Request as CoordinatorRequest, ResultLogger};
+use nestsig_records::history::RecordSource;
 use nestsig_tls::Identity;
 use nestsig_wire::AttemptId;
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -22,6 +23,7 @@ use crate::clients::{Client, ClientTable};
 use crate::convert::{
     convert_funding_key, convert_result, copy_bytes, create_invalid_request_error, parse_request,
 };
+use crate::history::{BYTES_PER_SESSION, History};
 use crate::metrics::{CallClass, CallMetrics, OTHER_LABEL};
 use crate::origin::{Origin, Pools};
 use crate::queries::{MAX_CONCURRENT_QUERY_COUNT, QueryRunner, count_listed_children, is_query};
@@ -52,6 +54,7 @@ struct Shared {
     client_pools: Pools,
     unlisted_pools: Pools,
     query_permits: Arc<Semaphore>,
+    history: History,
     shutdown: CancellationToken,
     outages: watch::Sender<Outages>,
 }
@@ -80,9 +83,15 @@ impl Api {
             client_pools: Pools::for_clients(),
             unlisted_pools: Pools::for_unlisted_identities(),
             query_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT as usize)),
+            history: History::new(),
             shutdown: CancellationToken::new(),
             outages: watch::Sender::default(),
         }))
+    }
+
+    /// Sets the store that listings read, once. Until then they are `overloaded`.
+    pub fn set_record_source(&self, source: impl RecordSource + 'static) {
+        drop(self.0.history.source.set(Box::new(source)));
     }
 
     /// Replaces the authorized clients. This applies to open connections, and to their waiting calls.
@@ -290,6 +299,20 @@ impl Batch<'_> {
             );
             respond(response, lease);
         };
+        if let Request::ListSessions(request) = request {
+            let (api, client, entry) = (self.api.clone(), client.clone(), audit_entry.take());
+            let shared = api.0.clone();
+            let respond = move |response, lease| {
+                entry
+                    .into_iter()
+                    .for_each(|entry| api.audit_call(*entry, find_error(&response), &[]));
+                respond(response, lease);
+            };
+            self.spawn_query(lease, respond, async move {
+                shared.history.list_sessions(client, request).await
+            });
+            return Ok(());
+        }
         if !is_query(&request) {
             let call = ParsedCall::parse(request)?;
             let audit = audit_entry.take().map(|entry| {
@@ -347,6 +370,9 @@ impl Batch<'_> {
         tokio::spawn(self.cancellation.clone().run_until_cancelled_owned(Box::pin(async move {
             let result = query.await.and_then(|response| {
                 lease.grow(STATUS_BYTES_PER_CHILD * count_listed_children(&response))?;
+                if let Response::SessionPage(page) = &response {
+                    lease.grow(BYTES_PER_SESSION * page.sessions.len())?;
+                }
                 Ok(response)
             });
             respond(result.unwrap_or_else(Response::Error), lease);

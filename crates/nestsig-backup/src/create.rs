@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use nestsig_chain::{BackupEvidence, SETTINGS_KEY, Settings};
 use nestsig_config::files::persist_new_file;
-use nestsig_store::{Entry, HORIZON_KEY, INTENT_KEY_PREFIX, UNREADABLE_VALUE, is_system_key};
+use nestsig_store::{
+    Entry, HORIZON_KEY, INTENT_KEY_PREFIX, UNREADABLE_VALUE, is_client_key, is_system_key,
+};
 use nestsig_store_rocksdb::change_log::Change;
 use nestsig_store_rocksdb::checkpoint::StoreView;
 use nestsig_store_rocksdb::directory::sync_path;
@@ -179,7 +181,7 @@ fn write_backup(
         if is_system_key(&key) && key != HORIZON_KEY && !key.starts_with(INTENT_KEY_PREFIX) {
             return Ok(());
         }
-        record_count += u64::from(!is_system_key(&key));
+        record_count += u64::from(is_client_key(&key));
         let value = match value {
             Ok(value) => value,
             Err(_) if key == HORIZON_KEY => match view.read_horizon() {

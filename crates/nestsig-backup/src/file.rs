@@ -18,7 +18,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 
 use bytes::Bytes;
-use nestsig_store::{MAX_KEY_BYTES, MAX_VALUE_BYTES, is_system_key};
+use nestsig_store::{MAX_KEY_BYTES, MAX_VALUE_BYTES, is_client_key};
 use nestsig_store_rocksdb::change_log::Change;
 use sha2::{Digest, Sha256};
 
@@ -153,7 +153,7 @@ impl BackupReader {
     pub(crate) fn verify_records(&mut self) -> io::Result<u64> {
         let mut record_count = 0;
         while let Some((key, _)) = self.read_record()? {
-            record_count += u64::from(!is_system_key(&key));
+            record_count += u64::from(is_client_key(&key));
         }
         Ok(record_count)
     }

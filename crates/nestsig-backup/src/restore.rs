@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use nestsig_chain::{BackupEvidence, Heads, SETTINGS_KEY, Settings};
-use nestsig_store::{Entry, HORIZON_KEY, Horizon, UNREADABLE_VALUE, is_system_key};
+use nestsig_store::{Entry, HORIZON_KEY, Horizon, UNREADABLE_VALUE, is_client_key, is_system_key};
 use nestsig_store_postgres::{PostgresConfig, PostgresImport};
 use nestsig_store_rocksdb::change_log::Change;
 use nestsig_store_rocksdb::directory::{create_directory, lock_directory};
@@ -206,7 +206,7 @@ async fn check_existing_records(
         for (entry, value) in iter::zip(entries, import.read_values(entries).await?) {
             if value.is_some() || horizon.refuses_key(&entry.key) {
                 check_value(entry, value.as_ref())?;
-                matching_count += u64::from(!is_system_key(&entry.key));
+                matching_count += u64::from(is_client_key(&entry.key));
             }
         }
         Ok(())

@@ -16,10 +16,10 @@ use crate::driver::Driver;
 use crate::verification::Expectation;
 use crate::{
     Bytes, ClientTls, ClusterFile, CoordinatorStatus, CounterpartySignRequest, Erasure, Error,
-    ErrorCode, FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest,
-    GetStatusRequest, Key, ListNoncesRequest, NonceEpoch, NoncePage, NonceRequest, NonceStatus,
-    Request, Reservation, ReserveNonceRequest, Response, Session, SessionRequest, SignRequest,
-    Taproot, TreePins,
+    ErrorCode, ExplainSessionRequest, FundingKey, GetFundingKeyRequest, GetKeyRequest,
+    GetNonceEpochRequest, GetStatusRequest, Key, ListNoncesRequest, ListSessionsRequest,
+    NonceEpoch, NoncePage, NonceRequest, NonceStatus, Request, Reservation, ReserveNonceRequest,
+    Response, Session, SessionDetails, SessionPage, SessionRequest, SignRequest, Taproot, TreePins,
 };
 
 type Result<T, E = Error> = std::result::Result<T, E>;
@@ -487,6 +487,22 @@ impl Client {
     /// [`NonceWatcher`](crate::NonceWatcher) polls every coordinator.
     pub async fn get_nonce_epoch(&self, request: GetNonceEpochRequest) -> Result<NonceEpoch> {
         execute_typed!(self, Request::GetNonceEpoch(request), NonceEpoch)
+    }
+
+    /// Returns one page of a tree's or a channel's recorded sessions. Repeat it with `page_token`
+    /// set to `next_page_token`, until that is absent. Nothing verifies the list.
+    pub async fn list_sessions(&self, mut request: ListSessionsRequest) -> Result<SessionPage> {
+        request.timeout_ms = request.timeout_ms.or(self.get_timeout_ms());
+        execute_typed!(self, Request::ListSessions(request), SessionPage)
+    }
+
+    /// Returns how long a recorded session took, and the node that it waited for longest.
+    pub async fn explain_session(&self, session_id: &str) -> Result<Box<SessionDetails>> {
+        let request = ExplainSessionRequest {
+            session_id: session_id.into(),
+            timeout_ms: self.get_timeout_ms(),
+        };
+        execute_typed!(self, Request::ExplainSession(request), SessionDetails)
     }
 
     /// Returns the health of the caller's trees, as the first healthy coordinator sees it.

@@ -411,6 +411,8 @@ pub(crate) fn find_timeout_field(request: &mut Request) -> Option<&mut Option<u3
         Request::GetSession(request) | Request::EraseSession(request) => {
             Some(&mut request.timeout_ms)
         }
+        Request::ListSessions(request) => Some(&mut request.timeout_ms),
+        Request::ExplainSession(request) => Some(&mut request.timeout_ms),
         Request::ReserveNonce(request) => Some(&mut request.timeout_ms),
         Request::ListNonces(request) => Some(&mut request.timeout_ms),
         Request::GetNonce(request) | Request::ReleaseNonce(request) => {

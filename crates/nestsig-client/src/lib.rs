@@ -44,13 +44,15 @@ pub use cluster::{
 pub use connection::parse_target;
 pub use fork::{ForkGuard, delay_fork, prepare_fork};
 pub use listing::{NonceFilter, StatusPage};
+pub use nestsig_proto::limits::MAX_PAGE_SIZE;
 pub use nestsig_proto::v1::call::Request;
 pub use nestsig_proto::v1::reply::Response;
 pub use nestsig_proto::v1::{
     ChildStatus, CoordinatorStatus, CounterpartySignRequest, Culprit, Erasure, Error, ErrorCode,
-    FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest, GetStatusRequest, Key,
-    ListNoncesRequest, NonceEpoch, NoncePage, NonceRequest, NonceState, NonceStatus, ReplicaStatus,
-    Reservation, ReserveNonceRequest, Session, SessionRequest, SignRequest, Taproot, TreeStatus,
+    ExplainSessionRequest, FundingKey, GetFundingKeyRequest, GetKeyRequest, GetNonceEpochRequest,
+    GetStatusRequest, Key, ListNoncesRequest, ListSessionsRequest, NonceEpoch, NoncePage,
+    NonceRequest, NonceState, NonceStatus, ReplicaStatus, Reservation, ReserveNonceRequest,
+    Session, SessionDetails, SessionPage, SessionRequest, SignRequest, Taproot, TreeStatus,
 };
 pub use pins::TreePins;
 pub use watcher::{FinalScan, NonceWatcher};

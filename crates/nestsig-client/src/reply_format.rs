@@ -51,6 +51,8 @@ fn check_format(request: &Request, response: &Response) -> Result<(), String> {
         }
         (Request::GetNonceEpoch(_), Response::NonceEpoch(_))
         | (Request::ListNonces(_), Response::NoncePage(_))
+        | (Request::ListSessions(_), Response::SessionPage(_))
+        | (Request::ExplainSession(_), Response::SessionDetails(_))
         | (Request::GetStatus(_), Response::CoordinatorStatus(_))
         | (_, Response::Error(_)) => Ok(()),
         _ => Err(TYPE_MISMATCH.into()),

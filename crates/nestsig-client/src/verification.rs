@@ -31,6 +31,8 @@ impl Expectation {
         let pins = match request {
             Request::GetSession(_)
             | Request::EraseSession(_)
+            | Request::ListSessions(_)
+            | Request::ExplainSession(_)
             | Request::ListNonces(_)
             | Request::GetNonceEpoch(_) => {
                 return Ok(None);

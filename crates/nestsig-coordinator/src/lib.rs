@@ -34,7 +34,7 @@ pub use nestsig_node::control::hedging::HedgingPolicy;
 use nestsig_node::control::margins::compute_tree_timeout;
 use nestsig_node::fanout::{ListQuery, Signed};
 use nestsig_records::call::{
-    Answer, Call, CallError, ErrorCode, Origin, Request, ResultLogger, TaskId, TreeStatus,
+    Answer, Call, CallError, Caller, ErrorCode, Origin, Request, ResultLogger, TaskId, TreeStatus,
 };
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_store::{Response, StoreError};
@@ -47,6 +47,7 @@ pub use self::config::{CoordinatorConfig, TreeConfig};
 use self::connectivity::Connectivity;
 use self::durability::RollbackDetector;
 pub use self::durability::expiry::select_expired_keys;
+use self::durability::history_writes::{AddedKeys, HistoryWrites};
 use self::durability::store_queue::{Requesters, StoreQueue};
 pub use self::durability::{
     EXPIRED_VALUE, FirstStart, RecoveryOptions, StoreEffect, StoreOperation, StoreResult,
@@ -68,6 +69,7 @@ use self::session::attempt::{
     Attempt, NewAttempt, SessionRequest, derive_missing_keys, prepare_attempts, verify_attempts,
 };
 use self::session::erasure::Erasure;
+use self::session::explanation::Explanation;
 use self::session::lookup::Lookup;
 use self::session::unknown_tree::{UnknownTreeReservation, UnknownTreeSession};
 use self::task::{Command, Commands, Counter, Event as TaskEvent, Task, TreeCommand};
@@ -80,7 +82,7 @@ const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 /// Who receives the result of a store operation.
 enum StoreCaller {
-    Tasks { requesters: Requesters, write_count: usize, started_at: Instant },
+    Tasks { requesters: Requesters, added_keys: AddedKeys, write_count: usize, started_at: Instant },
     Reconciler,
     Driver(Box<dyn FnOnce(StoreResult) + Send>),
 }
@@ -112,7 +114,8 @@ pub struct Coordinator {
     detector: RollbackDetector<StoreCaller>,
     reconciler: Reconciler,
     /// The latest reading of the wall clock.
-    unix_time: Duration,
+    unix_time: Option<(Instant, Duration)>,
+    history: HistoryWrites,
     peers: PeerStatuses,
     connectivity: Connectivity,
     /// The times of the first and the latest `advance`.
@@ -137,7 +140,8 @@ impl Coordinator {
             commands: Commands::new(),
             detector: RollbackDetector::new(hash_parts("nestsig/rollback-detector", &[&seed])),
             reconciler: Reconciler::default(),
-            unix_time: Duration::ZERO,
+            unix_time: None,
+            history: HistoryWrites::new(hash_parts("nestsig/history", &[&seed])),
             peers: PeerStatuses::default(),
             connectivity: Connectivity::default(),
             uptime: None,
@@ -201,7 +205,7 @@ impl Coordinator {
     /// Tells the time since the Unix epoch, by which coordinators align their batches and date their records.
     pub fn set_wall_clock(&mut self, now: Instant, unix_time: Duration) {
         self.batching.set_wall_clock(now, unix_time);
-        self.unix_time = unix_time;
+        self.unix_time = Some((now, unix_time));
         self.detector.set_unix_time(unix_time);
     }
 
@@ -238,6 +242,16 @@ impl Coordinator {
         respond: impl FnOnce(StoreResult) + Send + 'static,
     ) {
         self.detector.submit_operation(StoreCaller::Driver(Box::new(respond)), operation, None);
+    }
+
+    /// Fails unless `caller` may now list the sessions of `tree`, which may be a removed one.
+    pub fn check_listing(&self, caller: &Caller, tree: &str) -> Result<(), CallError> {
+        self.check_availability()?;
+        let trees = &self.dispatcher.trees;
+        match trees.find_tree_key(tree) {
+            Some(_) => trees::check_tree_access(caller, tree),
+            None => trees.find_tree(caller, tree).map(drop),
+        }
     }
 
     /// Returns what is known of the store and its witnesses.
@@ -278,7 +292,8 @@ impl Coordinator {
         let is_nonce_query = matches!(call, Call::GetNonce { .. });
         let (client, deadline) = (caller.name.clone(), received_at + timeout);
         let round_deadline = received_at + compute_tree_timeout(timeout);
-        let unix_time = self.unix_time;
+        let unix_time =
+            self.unix_time.map_or(Duration::ZERO, |(set_at, time)| time + (received_at - set_at));
         let origin = Origin { caller, opened_at: received_at, unix_time, round_deadline };
         if session_hash.is_some() {
             self.dispatcher.stall_traces.record_session(&origin);
@@ -416,6 +431,9 @@ impl Coordinator {
                 let lookup = Lookup::for_request(origin, trees.clone(), call)?;
                 Route::Task(Box::new(lookup), 0, payload_bytes)
             }
+            Call::ExplainSession { session_id } => {
+                route_task(Box::new(Explanation { caller: origin.caller, session_id }))
+            }
             Call::EraseSession { session_id } => {
                 route_task(Box::new(Erasure::new(origin, session_id)))
             }
@@ -547,7 +565,7 @@ impl Coordinator {
     }
 
     fn submit_store_operations(&mut self, now: Instant) {
-        while let Some((operation, requesters)) =
+        while let Some((mut operation, requesters)) =
             self.store.pop_operation(self.tasks.count_calls() == 0)
         {
             let is_write = matches!(operation, StoreOperation::Write(_));
@@ -556,8 +574,13 @@ impl Coordinator {
             let ask_indexes =
                 requesters.iterate_tasks().filter_map(|(id, _)| self.tasks.get_ask_index(id));
             let ask_index = ask_indexes.max().unwrap_or_default();
-            let caller = StoreCaller::Tasks { requesters, write_count, started_at: now };
+            let added_keys = self.history.extend_operation(&mut operation);
+            let caller =
+                StoreCaller::Tasks { requesters, added_keys, write_count, started_at: now };
             self.detector.submit_operation(caller, operation, Some(ask_index));
+        }
+        if let Some(operation) = self.history.pop_index_write() {
+            self.submit_store_operation(operation, drop);
         }
     }
 
@@ -570,9 +593,10 @@ impl Coordinator {
             // An accepted loss ends reservations, and an earlier pass could open no label.
             self.reconciler.request_pass(now);
         }
-        while let Some((caller, result)) = self.detector.pop_result() {
+        while let Some((caller, mut result)) = self.detector.pop_result() {
             let (requesters, write_count, started_at) = match caller {
-                StoreCaller::Tasks { requesters, write_count, started_at } => {
+                StoreCaller::Tasks { requesters, added_keys, write_count, started_at } => {
+                    self.history.strip_result(added_keys, &mut result);
                     (requesters, write_count, started_at)
                 }
                 StoreCaller::Reconciler => {
@@ -669,8 +693,8 @@ impl Coordinator {
             &mut dispatcher.rounds.finished_traces,
             actions,
             open_reports.clone(),
-            |this, _, _, suspicion: Option<_>| {
-                suspicion.into_iter().for_each(|found| this.dispatcher.finish_trace(found))
+            |this, _, (id, _), suspicion: Option<_>| {
+                suspicion.into_iter().for_each(|found| this.dispatcher.finish_trace(id, found))
             },
         );
         start_batch_jobs(

@@ -18,6 +18,7 @@ use crate::reservation::commitment::Commitment;
 use crate::reservation::holder_failure::Loss;
 use crate::reservation::listing::ListedPage;
 use crate::session::attempt::{Attempt, NewAttempt, SessionRequest};
+use crate::session::timeline::Wait;
 use crate::trees::Tree;
 
 /// The delay before the third retry. It doubles with each further one.
@@ -61,6 +62,8 @@ pub(crate) enum Event {
     Granted(Vec<ChildNonce>, Duration),
     /// It has spent most of its time waiting for this child.
     Delayed(ChildId),
+    /// A session has waited for a slot or a nonce. It only concerns its details.
+    Waited(Wait),
     Denied(Denial),
     Prepared(Result<Box<Attempt>, CallError>, Vec<ChildNonce>),
     /// A child has skipped the attempt with this number.

@@ -16,9 +16,9 @@ pub(crate) fn validate_call(call: &Call, timeout: Duration) -> Result<(), CallEr
     })?;
     match call {
         Call::Sign(call) | Call::LookUpRequest(call) => validate_sign_call(call),
-        Call::GetSession { session_id } | Call::EraseSession { session_id } => {
-            validate_id("session ID", session_id)
-        }
+        Call::GetSession { session_id }
+        | Call::ExplainSession { session_id }
+        | Call::EraseSession { session_id } => validate_id("session ID", session_id),
         Call::ReserveNonce { nonce_id, channel, .. } => {
             KeySelector { channel: Some(*channel), ..KeySelector::default() }.validate()?;
             validate_id("nonce ID", nonce_id)

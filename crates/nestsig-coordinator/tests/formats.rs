@@ -12,6 +12,7 @@ use nestsig_node::witness::{
     RecordRequest, RecordStatus, SettingsState, SettingsVersion, WitnessReply, WitnessRequest,
 };
 use nestsig_records::call::{Culprit, Reservation};
+use nestsig_records::details::SessionDetails;
 use nestsig_records::records::*;
 use nestsig_wire::listing::{ListRequest, Page, PageEntry};
 use nestsig_wire::*;
@@ -302,6 +303,7 @@ fn session_records_match_format_1() {
             owner: "o".into(),
             public_key: [0x22; 32],
             outcome,
+            details: None,
         };
         let is_erased = record.outcome == SessionOutcome::Erased;
         let erased = SessionRecord { outcome: SessionOutcome::Erased, ..record.clone() };
@@ -309,6 +311,27 @@ fn session_records_match_format_1() {
         assert!(may_replace(&record, &SessionRecord { public_key: [0; 32], ..erased.clone() }));
         assert_eq!(may_replace(&erased, &record), is_erased);
         assert!(!may_replace(&record, &SessionRecord { request_digest: [0; 32], ..erased }));
+        let details = SessionDetails {
+            message_id: [0x66; 16],
+            duration_ms: 3,
+            queue_ms: 1,
+            attempt_count: 5,
+            failed_attempt_count: 4,
+            slowest_path: "a/b".into(),
+            slowest_wait_ms: 2,
+            unix_time_ms: 0x0102_0304_0506,
+            channel: Some(7),
+            batch_tag: 8,
+        };
+        let detailed = SessionRecord { details: Some(details), ..record.clone() };
+        assert!(may_replace(&detailed, &detailed.create_tombstone()));
+        assert!(!may_replace(&detailed, &record.create_tombstone()));
+        let details_hex = "66*16 0003 0001 0002 05 04 03 612f62 010203040506 00000007 00000008";
+        assert_stored_record(
+            detailed,
+            "sID",
+            &format!("04 11*32 00000001 74 00000001 6f 22*32 {outcome_hex} {details_hex}"),
+        );
         assert_stored_record(
             record,
             "sID",

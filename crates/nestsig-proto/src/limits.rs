@@ -12,3 +12,7 @@ pub const MAX_TIMEOUT_MS: u32 = 60_000;
 pub const DEFAULT_WAIT_MS: u32 = 30_000;
 /// The largest `wait_ms`.
 pub const MAX_WAIT_MS: u32 = 60_000;
+/// The `page_size` of a listing that gives none.
+pub const DEFAULT_PAGE_SIZE: u32 = 100;
+/// The largest `page_size`.
+pub const MAX_PAGE_SIZE: u32 = 1_000;

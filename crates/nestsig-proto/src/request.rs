@@ -1,7 +1,7 @@
 //! The fields that several kinds of call have in common.
 
 use crate::v1::call::Request;
-use crate::v1::{Error, ErrorCode, Taproot};
+use crate::v1::{Error, ErrorCode, SessionDetails, Taproot};
 
 impl Taproot {
     /// Returns the Merkle root, or `None` for BIP-86. Fails if its length is wrong.
@@ -11,6 +11,12 @@ impl Taproot {
             let message = format!("taproot.merkle_root: expected 32 bytes, got {length}");
             Error::new(ErrorCode::InvalidRequest, message)
         })
+    }
+}
+
+impl From<Box<SessionDetails>> for SessionDetails {
+    fn from(details: Box<SessionDetails>) -> Self {
+        *details
     }
 }
 
@@ -25,7 +31,9 @@ impl Request {
             Self::ReserveNonce(request) => Some(&request.tree),
             Self::ListNonces(request) => Some(&request.tree),
             Self::GetNonceEpoch(request) => Some(&request.tree),
+            Self::ListSessions(request) => Some(&request.tree),
             Self::GetSession(_)
+            | Self::ExplainSession(_)
             | Self::EraseSession(_)
             | Self::GetNonce(_)
             | Self::ReleaseNonce(_)
@@ -41,6 +49,7 @@ impl Request {
             Self::Sign(request) => request.channel,
             Self::SignWithCounterparty(request) => request.channel,
             Self::ReserveNonce(request) => request.channel,
+            Self::ListSessions(request) => request.channel,
             _ => None,
         }
     }
@@ -50,6 +59,7 @@ impl Request {
         match self {
             Self::Sign(request) => Some(&request.session_id),
             Self::SignWithCounterparty(request) => Some(&request.session_id),
+            Self::ExplainSession(request) => Some(&request.session_id),
             Self::GetSession(request) | Self::EraseSession(request) => Some(&request.session_id),
             _ => None,
         }

@@ -11,6 +11,8 @@ use nestsig_wire::report::{Reason, UNDISCLOSED};
 use nestsig_wire::reservation_id::InstallationId;
 use nestsig_wire::{AttemptId, Epoch};
 
+use crate::records::SessionRecord;
+
 /// The timeout of a call that gives none.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A shorter timeout leaves no time to attribute a failure.
@@ -32,6 +34,8 @@ pub enum Call {
     GetSession { session_id: String },
     /// [`Answer::Session`]: the recorded outcome, if it is that of this request. It never signs.
     LookUpRequest(SignCall),
+    /// [`Answer::Explanation`]: the session's record.
+    ExplainSession { session_id: String },
     /// [`Answer::Erased`]: replaces a recorded result with a tombstone.
     EraseSession { session_id: String },
     /// [`Answer::Reservation`]: reserves a nonce for a counterparty, or repeats the recorded one.
@@ -74,7 +78,9 @@ impl Call {
     pub fn get_id(&self) -> Option<&str> {
         match self {
             Self::Sign(call) | Self::LookUpRequest(call) => Some(&call.session_id),
-            Self::GetSession { session_id } | Self::EraseSession { session_id } => Some(session_id),
+            Self::GetSession { session_id }
+            | Self::ExplainSession { session_id }
+            | Self::EraseSession { session_id } => Some(session_id),
             Self::ReserveNonce { nonce_id, .. }
             | Self::GetNonce { nonce_id }
             | Self::ReleaseNonce { nonce_id } => Some(nonce_id),
@@ -129,6 +135,8 @@ pub enum Answer {
     Key(PublicKey),
     /// A durably recorded result.
     Session(SessionResult),
+    /// A session's ID and record. Its result must not reach the client.
+    Explanation(Box<(String, SessionRecord)>),
     /// The session has a tombstone.
     Erased,
     /// A durably recorded reservation.

@@ -10,12 +10,15 @@ use nestsig_wire::{
 };
 
 use crate::call::{Culprit, Reservation};
+use crate::details::SessionDetails;
 
 const FORMAT_VERSION: u8 = 1;
 /// A finished reservation. The layout is the same, but a reader must expect empty fields.
 const FINISHED_FORMAT_VERSION: u8 = 2;
 /// A consumption with its time.
 const TIMED_FORMAT_VERSION: u8 = 3;
+/// A session with its details.
+pub(crate) const DETAILED_FORMAT_VERSION: u8 = 4;
 /// Starts the keys with which coordinators of 21bc6881 ordered the runs of a session. Nothing reads their values.
 pub const DECISION_KEY_PREFIX: u8 = b'd';
 /// Above the longest name, ID and reason.
@@ -43,7 +46,7 @@ pub fn encode_key<R: StoredRecord>(id: &str) -> Bytes {
 
 /// Returns the stored value of `record`.
 pub fn encode_record(record: &impl StoredRecord) -> Bytes {
-    let mut buffer = BytesMut::with_capacity(192);
+    let mut buffer = BytesMut::with_capacity(256);
     buffer.put_u8(record.get_format_version());
     record.encode(&mut buffer);
     buffer.freeze()
@@ -53,7 +56,7 @@ pub fn encode_record(record: &impl StoredRecord) -> Bytes {
 pub fn decode_record<R: StoredRecord>(value: Bytes) -> Result<R, DecodeError> {
     let mut reader = Reader::new(value);
     let version = reader.read_u8()?;
-    let is_known = (FORMAT_VERSION..=TIMED_FORMAT_VERSION).contains(&version);
+    let is_known = (FORMAT_VERSION..=DETAILED_FORMAT_VERSION).contains(&version);
     let record = (is_known.then(|| R::decode(&mut reader)).transpose()?)
         .filter(|record| record.get_format_version() == version)
         .ok_or(DecodeError::UnknownTag { field: "record format version", value: version })?;
@@ -105,6 +108,8 @@ pub struct SessionRecord {
     pub public_key: [u8; 32],
     /// How the session ended.
     pub outcome: SessionOutcome,
+    /// Releases up to 21bc6881 omit them. An erasure keeps them.
+    pub details: Option<SessionDetails>,
 }
 
 /// How a session ended.
@@ -303,7 +308,14 @@ impl SessionRecord {
     /// Returns the record of an ID that `owner` has erased before any session was recorded.
     pub fn create_erased_unused(owner: Arc<str>) -> Self {
         let outcome = SessionOutcome::ErasedUnused;
-        Self { request_digest: [0; _], tree: "".into(), owner, public_key: [0; _], outcome }
+        Self {
+            request_digest: [0; _],
+            tree: "".into(),
+            owner,
+            public_key: [0; _],
+            outcome,
+            details: None,
+        }
     }
 
     /// Returns what replaces this record when its result is erased.
@@ -314,6 +326,10 @@ impl SessionRecord {
 
 impl StoredRecord for SessionRecord {
     const KEY_PREFIX: u8 = b's';
+
+    fn get_format_version(&self) -> u8 {
+        if self.details.is_some() { DETAILED_FORMAT_VERSION } else { FORMAT_VERSION }
+    }
 }
 
 impl StoredRecord for CompletionRecord {
@@ -343,6 +359,7 @@ impl Record for SessionRecord {
         put_bytes(buffer, self.owner.as_bytes());
         buffer.put_slice(&self.public_key);
         self.outcome.encode(buffer);
+        self.details.iter().for_each(|details| details.encode(buffer));
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -352,6 +369,7 @@ impl Record for SessionRecord {
             owner: read_text(reader, "owner")?,
             public_key: reader.read_array()?,
             outcome: Record::decode(reader)?,
+            details: (!reader.is_empty()).then(|| Record::decode(reader)).transpose()?,
         })
     }
 }

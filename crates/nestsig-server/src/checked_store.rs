@@ -1,4 +1,4 @@
-//! The record store as background tasks use it: through the coordinator's rollback detector.
+//! The record store as background tasks and listings use it: through the coordinator's rollback detector.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,6 +9,8 @@ use bytes::Bytes;
 use nestsig_coordinator::{
     Coordinator, EXPIRED_VALUE, StoreOperation, StoreResult, select_expired_keys,
 };
+use nestsig_records::call::{CallError, Caller, ErrorCode};
+use nestsig_records::history::{RecordSource, SourceFuture};
 use nestsig_runtime::Handle;
 use nestsig_store::retention::{ExpiringStore, SelectExpiredKeys};
 use nestsig_store::{Change, HORIZON_KEY, Horizon, StoreError, Values};
@@ -86,4 +88,30 @@ impl ExpiringStore for CheckedStore {
     async fn expire_keys(&self, horizon: Horizon, keys: Vec<Bytes>) -> Result<(), StoreError> {
         self.run_operation(StoreOperation::Write(Change::Expire { horizon, keys })).await.map(drop)
     }
+}
+
+impl RecordSource for CheckedStore {
+    fn check_tree<'a>(&'a self, caller: &'a Arc<Caller>, tree: &'a str) -> SourceFuture<'a, ()> {
+        let (caller, tree) = (caller.clone(), tree.to_owned());
+        Box::pin(async move {
+            let result =
+                self.handle.call_machine(move |machine, _| machine.check_listing(&caller, &tree));
+            result.await.unwrap_or_else(|| Err(convert_error(StoreError::ShutDown)))
+        })
+    }
+
+    /// A damaged block fails the call, since skipping it would omit sessions unnoticed.
+    fn scan_keys(&self, start_key: Bytes) -> SourceFuture<'_, Vec<Bytes>> {
+        Box::pin(async {
+            self.adapter.get_unchecked_store().scan_keys(start_key).await.map_err(convert_error)
+        })
+    }
+
+    fn read_values(&self, keys: Vec<Bytes>) -> SourceFuture<'_, Values> {
+        Box::pin(async { ExpiringStore::read_values(self, keys).await.map_err(convert_error) })
+    }
+}
+
+fn convert_error(error: StoreError) -> CallError {
+    CallError::new(ErrorCode::OutcomeUnknown, format!("record store: {error}; repeat the call"))
 }

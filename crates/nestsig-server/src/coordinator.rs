@@ -111,6 +111,7 @@ async fn serve_coordinator(mut signals: Signals, config_path: PathBuf) -> Result
         std::future::pending().await
     });
     let checked_store = CheckedStore::new(store.clone(), handle.clone());
+    api.set_record_source(checked_store.clone());
     store_tasks.spawn(checked_store.maintain_records(initial.store.get_retention_period()));
     tokio::spawn(forward_isolation(handle.clone(), api.clone()));
     let stop_servers = start_servers(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nestsig_chain::{Heads, SETTINGS_KEY};
-use nestsig_store::{Change, Consistency, Entry, FIRST_CLIENT_KEY, Horizon, Values};
+use nestsig_store::{Change, Consistency, Entry, FIRST_CLIENT_KEY, Horizon, Values, is_client_key};
 
 use crate::connection::Connection;
 use crate::keys::{LINK_KEYS, format_literal};
@@ -30,13 +30,13 @@ impl PostgresImport {
         })
     }
 
-    /// Returns the number of rows in the table.
+    /// Returns the number of the clients' records in the table.
     pub async fn count_records(&self) -> Result<u64, ConnectError> {
         let (mut start_key, mut record_count) = (FIRST_CLIENT_KEY.to_vec(), 0);
         loop {
             let keys = apply_timeout(scan_keys(&self.connection, &start_key)).await?;
             let Some(last_key) = keys.last() else { return Ok(record_count) };
-            record_count += keys.len() as u64;
+            record_count += keys.iter().filter(|key| is_client_key(key)).count() as u64;
             start_key = [&last_key[..], &[0]].concat();
         }
     }

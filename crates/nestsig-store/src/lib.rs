@@ -25,4 +25,7 @@ pub use record_store::{
 pub use request::{
     Change, CommitDigest, Configuration, Read, Request, Response, Snapshot, Values, Write,
 };
-pub use system_keys::{FIRST_CLIENT_KEY, HORIZON_KEY, INTENT_KEY_PREFIX, is_system_key};
+pub use system_keys::{
+    FIRST_CLIENT_KEY, HISTORY_KEY_PREFIX, HORIZON_KEY, INTENT_KEY_PREFIX, is_client_key,
+    is_system_key,
+};

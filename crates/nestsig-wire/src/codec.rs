@@ -113,7 +113,7 @@ impl Reader {
     }
 
     /// Reads `length` bytes without copying them, unless that exceeds `limit`.
-    pub(crate) fn read_slice(
+    pub fn read_slice(
         &mut self,
         field: &'static str,
         limit: usize,

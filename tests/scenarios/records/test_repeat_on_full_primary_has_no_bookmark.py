@@ -113,8 +113,8 @@ def test_immediate_repeat_on_full_primary_is_witnessed() -> None:
 def check_loss_is_refused(cluster, port):
     """The session `payment` was returned, so the witnesses must hold its commit."""
     output = execute_sql(port, UNDO_PAYMENT)
-    # The commit has the record, its write intent and its link.
-    require(output.endswith("DELETE 3"), f"{output=}")
+    # The commit has the record, its write intent, its link, and one or two records of the history.
+    require(output.endswith(("DELETE 4", "DELETE 5")), f"{output=}")
     check_promise(
         not wait_until(lambda: "signature" in cluster.sign("payment", "t", b"pay bob"), 5),
         "a store without the returned record signed its ID for another message",

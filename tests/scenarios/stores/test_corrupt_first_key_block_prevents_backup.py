@@ -33,14 +33,19 @@ def test_corrupt_first_key_block_prevents_backup(block):
         answers = asyncio.run(send_at_rate(client, 800, [("PUT", path, body) for path in paths]))
         require(all("signature" in answer for answer in answers), "a session was not signed")
         restart_and_wait(cluster, coordinator)
+        # The session history has the ID too, in the file of values.
         [table_path] = [
             path
             for path in get_store_directory(coordinator).glob("*.sst")
             if LATER_MARKER[2:].encode() in path.read_bytes()
+            and b"namerecords" in path.read_bytes()
         ]
         content = bytearray(table_path.read_bytes())
-        if IS_CONTROL or block == "first":
-            offset = content.index((LATER_MARKER if IS_CONTROL else FIRST_MARKER)[2:].encode())
+        if IS_CONTROL:
+            offset = content.index(LATER_MARKER[2:].encode())
+        elif block == "first":
+            # The history's keys precede the sessions', and may fill the first block.
+            offset = min(content.index(FIRST_MARKER[2:].encode()), 8 << 10)
         else:
             # The index precedes the block of properties, whose first name starts like this.
             offset = content.index(b"rocksdb.block.based") - 16

@@ -35,10 +35,12 @@ def create_damaged_store(cluster, **store_options):
     require(all("signature" in answer for answer in answers), "a session was not signed")
     set_store_options(coordinator, **store_options)
     restart_and_wait(cluster, coordinator)
+    # The session history has the ID too, in the file of values.
     [(path, offset)] = [
         (path, offset)
         for path in get_store_directory(coordinator).glob("*.sst")
         if (offset := path.read_bytes().find(MARKER.encode())) >= 0
+        and b"namerecords" in path.read_bytes()
     ]
     if not IS_CONTROL:
         with open(path, "r+b") as table:

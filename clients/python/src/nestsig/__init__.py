@@ -31,6 +31,7 @@ from ._errors import (
     UnauthorizedError,
 )
 from ._fork import register_fork_hooks
+from ._history import SessionDetails, SessionPage
 from ._models import (
     ChildStatus,
     CounterpartySession,
@@ -92,6 +93,8 @@ __all__ = [
     "ReplicaStatus",
     "Reservation",
     "Session",
+    "SessionDetails",
+    "SessionPage",
     "SigningRequest",
     "SigningResult",
     "Splice",

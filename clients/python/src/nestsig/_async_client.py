@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Awaitable, Callable, Iterable, Mapping
+from datetime import datetime
 from functools import partial
 from typing import Literal, Self, TypeVar
 
@@ -9,6 +10,7 @@ from . import _models as models
 from . import _native
 from ._cluster import Cluster, encode_cluster, read_revocations, resolve_paths
 from ._errors import NestsigError, parse_error
+from ._history import SessionDetails, SessionPage, encode_time, parse_details, parse_page
 from ._models import (
     CounterpartySession,
     Json,
@@ -147,6 +149,36 @@ class AsyncClient:
         if "partial_signature" in reply:
             return models.parse_counterparty_session(reply)
         return models.parse_session(reply)
+
+    async def list_sessions(
+        self,
+        *,
+        tree: str,
+        channel: int | None = None,
+        since: datetime | None = None,
+        page_size: int | None = None,
+        page_token: str | None = None,
+        timeout_ms: int = DEFAULT_TIMEOUT_MS,
+    ) -> SessionPage:
+        """Return one page of the recorded sessions, oldest first and unverified."""
+        reply = await self._submit_call(
+            "list_sessions",
+            tree=tree,
+            channel=channel,
+            since_ms=None if since is None else encode_time(since),
+            page_size=page_size,
+            page_token=page_token,
+            timeout_ms=timeout_ms,
+        )
+        return parse_page(reply)
+
+    async def explain_session(
+        self, session_id: str, *, timeout_ms: int = DEFAULT_TIMEOUT_MS
+    ) -> SessionDetails:
+        """Return how long `session_id` took, and the node that it waited for longest."""
+        return parse_details(
+            await self._submit_call("explain_session", session_id=session_id, timeout_ms=timeout_ms)
+        )
 
     async def erase_session(self, session_id: str, *, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> None:
         """Replace the result of `session_id` with a tombstone."""

@@ -45,6 +45,8 @@ class Client:
     sign = wrap_method(AsyncClient.sign)
     sign_with_counterparty = wrap_method(AsyncClient.sign_with_counterparty)
     get_session = wrap_method(AsyncClient.get_session)
+    list_sessions = wrap_method(AsyncClient.list_sessions)
+    explain_session = wrap_method(AsyncClient.explain_session)
     erase_session = wrap_method(AsyncClient.erase_session)
     reserve_nonce = wrap_method(AsyncClient.reserve_nonce)
     get_nonce = wrap_method(AsyncClient.get_nonce)

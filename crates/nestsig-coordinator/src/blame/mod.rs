@@ -4,6 +4,7 @@
 //! coordinator adds no judgment of time or load.
 
 pub(crate) mod blocker_history;
+pub(crate) mod delays;
 pub(crate) mod diagnoses;
 pub(crate) mod failed_rounds;
 pub(crate) mod probes;

@@ -9,6 +9,7 @@ use nestsig_records::records::{
     DECISION_KEY_PREFIX, ReservationRecord, SessionOutcome, SessionRecord, StoredRecord,
     decode_record, encode_key,
 };
+use nestsig_store::HISTORY_KEY_PREFIX;
 
 use super::EXPIRED_VALUE;
 
@@ -78,7 +79,7 @@ fn select_keys(
                 read_record::<ReservationRecord>(ConsumptionRecord::parse_nonce_id(id), get_value)?
                     .is_none()
             }
-            DECISION_KEY_PREFIX | CANCELLATION_LOG_KEY_PREFIX => true,
+            DECISION_KEY_PREFIX | CANCELLATION_LOG_KEY_PREFIX | HISTORY_KEY_PREFIX => true,
             _ => false,
         };
     Ok(if is_expired { keys } else { Vec::new() })

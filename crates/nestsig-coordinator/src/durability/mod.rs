@@ -16,6 +16,7 @@ mod config;
 mod detector;
 pub(crate) mod expiry;
 mod history;
+pub(crate) mod history_writes;
 mod intent_log;
 mod intents;
 mod invalidation;

@@ -14,8 +14,9 @@ use nestsig_store::{Change, Entry, UNREADABLE_VALUE};
 
 use super::{EXPIRED_VALUE, StoreOperation, StoreResult};
 
-/// The most requests in one operation. With a write intent and a log entry, they fit in one Raft operation.
-const MAX_BATCH_SIZE: usize = 1022;
+/// The most requests in one operation. With a write intent and the history's entries, they fit in one
+/// Raft operation, and so in one commit.
+const MAX_BATCH_SIZE: usize = 1023 - nestsig_records::history::MAX_ADDED_ENTRY_COUNT;
 /// This many [`StoreRequest::Shrink`] are worth a write of their own.
 const MAX_SHRINKING_COUNT: usize = 64;
 

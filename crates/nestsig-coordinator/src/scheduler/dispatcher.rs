@@ -58,6 +58,10 @@ const PROBE_ID: TaskId = 0;
 const SAMPLE_ID: TaskId = 1;
 /// The same for the trace of a stalled child.
 const STALL_TRACE_ID: TaskId = 2;
+/// The same for the trace of a slow attempt.
+const SLOW_TRACE_ID: TaskId = 3;
+/// A shorter wait for a slot or a nonce is not attributed to a child in the session's details.
+const MIN_REPORTED_WAIT: Duration = Duration::from_millis(10);
 
 pub(crate) struct Dispatcher {
     pub(crate) trees: Arc<Trees>,
@@ -235,6 +239,7 @@ impl Dispatcher {
                 self.stall_traces.record_start(&trace);
             }
         }
+        self.rounds.trace_slow_attempts(now, SLOW_TRACE_ID);
         for (child_id, tree, evidence) in std::mem::take(&mut self.rounds.finished_probes) {
             self.probes.finish_probe(now, child_id, tree.id);
             if evidence.is_none() {
@@ -322,7 +327,10 @@ impl Dispatcher {
     }
 
     /// Notes what the trace of a stalled child has found. That is never a verdict.
-    pub(crate) fn finish_trace(&mut self, suspicion: Suspicion) {
+    pub(crate) fn finish_trace(&mut self, id: TaskId, suspicion: Suspicion) {
+        if id == SLOW_TRACE_ID {
+            return self.rounds.finish_slow_trace(&suspicion);
+        }
         let culprit = Culprit::new(suspicion.culprit.path.clone(), CulpritReason::Late);
         self.diagnoses.record_stall(Suspicion { culprit, is_verdict: false, ..suspicion });
     }
@@ -568,6 +576,18 @@ impl Dispatcher {
         }
         if let Some(child_id) = child_id.filter(|_| remaining < half_timeout) {
             self.rounds.events.push_back((id, Event::Delayed(child_id)));
+        }
+        let is_session = !matches!(need, Need::Reservation { .. });
+        if let Some(child_id) = child_id
+            .filter(|_| *is_first && is_session && now - origin.opened_at >= MIN_REPORTED_WAIT)
+        {
+            let child_id = self.blockers.find_main_blocker(tree, origin.opened_at..now, child_id);
+            let wait = self.rounds.delays.describe_wait(
+                child_id,
+                origin.opened_at..now,
+                self.rounds.fanout.replicas(),
+            );
+            self.rounds.events.push_back((id, Event::Waited(wait)));
         }
         match need {
             Need::PooledNonces(count) => {

@@ -3,3 +3,4 @@
 pub(crate) mod dispatcher;
 pub(crate) mod rounds;
 pub(crate) mod slots;
+mod waits;

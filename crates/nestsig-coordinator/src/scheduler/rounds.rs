@@ -18,6 +18,7 @@ use nestsig_wire::{AttemptId, NonceState};
 use rustc_hash::FxHashSet;
 
 use super::slots::{RoundPermit, Slots};
+use crate::blame::delays::Delays;
 use crate::blame::stall_traces::StallTrace;
 use crate::blame::{Evidence, Inquiry, RoundWait};
 use crate::reservation::commitment::{Commitment, HeldCommitments, create_parts, restore_nonces};
@@ -64,12 +65,19 @@ impl Round {
         let header = RoundHeader { attempt_id, tree_key: tree.key_bytes, deadline };
         Self { id, purpose, tree, header, started_at: deadline, permit: None }
     }
+
+    /// Returns its attempt, and when that was sent.
+    pub(super) fn get_attempt(&self) -> Option<(&Attempt, Instant)> {
+        let Purpose::Attempt(attempt, _) = &self.purpose else { return None };
+        Some((attempt, self.started_at))
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Rounds {
     pub(crate) fanout: Fanout<Round>,
     pub(crate) slots: Slots,
+    pub(super) delays: Delays,
     /// What the tasks must learn, in order.
     pub(crate) events: VecDeque<(TaskId, Event)>,
     /// The reserved nonces that await aggregation.
@@ -178,12 +186,22 @@ impl Rounds {
             return false;
         };
         let (tree, attempt_id) = (attempt.tree.clone(), attempt.header.attempt_id);
-        let round = Round {
-            started_at: now,
-            ..Round::new(id, Purpose::Trace, tree, attempt_id, trace.deadline)
-        };
-        self.fanout.start_trace(now, round.header, peer, round);
+        self.start_trace(now, id, tree, attempt_id, peer, trace.deadline);
         true
+    }
+
+    pub(super) fn start_trace(
+        &mut self,
+        now: Instant,
+        id: TaskId,
+        tree: Arc<Tree>,
+        attempt_id: AttemptId,
+        peer: PeerId,
+        deadline: Instant,
+    ) {
+        let round =
+            Round { started_at: now, ..Round::new(id, Purpose::Trace, tree, attempt_id, deadline) };
+        self.fanout.start_trace(now, round.header, peer, round);
     }
 
     /// Lists the unfinished attempts and fetches.
@@ -217,6 +235,7 @@ impl Rounds {
             match (outcome, round.purpose) {
                 (Outcome::Signed(signed), Purpose::Attempt(attempt, _)) => {
                     record_latency(now - round.started_at);
+                    self.record_answer(now, &attempt.request, round.started_at, &signed);
                     self.retry_budgets.record_signature(now, tree.id);
                     self.score_attempt(&attempt, false);
                     self.events.push_back((id, Event::Answered(attempt, signed)));
@@ -288,6 +307,10 @@ impl Rounds {
             Purpose::Attempt(attempt, nonces) => {
                 let (context, (nonces, target)) =
                     (attempt.create_context(), std::mem::take(nonces));
+                attempt
+                    .request
+                    .lock_timeline()
+                    .record_attempt(now, self.fanout.get_next_request_id());
                 self.fanout.start_signing(now, round.header, nonces, target, context, round);
             }
             &mut Purpose::Probe(id) => {
@@ -312,6 +335,7 @@ impl Rounds {
     }
 
     fn fail_attempt(&mut self, id: TaskId, attempt: &Attempt, evidence: Box<Evidence>) {
+        self.record_failure(&attempt.request, &evidence);
         let SessionRequest { call, tree, origin, .. } = &*attempt.request;
         if call.nonce_id.is_none() {
             return self.events.push_back((id, Event::Failed(attempt.number, evidence)));

@@ -1,6 +1,7 @@
 //! One attempt of a session, and the jobs that prepare and verify it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
 use nestsig_musig::{
@@ -15,16 +16,19 @@ use nestsig_signer_core::hash::hash_parts;
 use nestsig_wire::machine::PeerId;
 use nestsig_wire::{AttemptId, Record, SigningContext};
 
+use super::timeline::Timeline;
 use crate::trees::Tree;
 use crate::validation::require_valid;
 
-/// The immutable part of a session, which its attempts share.
+/// The part of a session that its attempts share.
 pub(crate) struct SessionRequest {
     pub(crate) call: SignCall,
     pub(crate) tree: Arc<Tree>,
     pub(crate) origin: Origin,
     /// The first job that needs the key derives it, so a rejected call costs no arithmetic.
     key: OnceLock<Result<RequestKey, CallError>>,
+    /// Only the state machine's thread uses it.
+    timeline: Mutex<Timeline>,
 }
 
 pub(crate) struct RequestKey {
@@ -35,7 +39,11 @@ pub(crate) struct RequestKey {
 
 impl SessionRequest {
     pub(crate) fn new(call: SignCall, tree: Arc<Tree>, origin: Origin) -> Self {
-        Self { call, tree, origin, key: OnceLock::new() }
+        Self { call, tree, origin, key: OnceLock::new(), timeline: Mutex::default() }
+    }
+
+    pub(crate) fn lock_timeline(&self) -> MutexGuard<'_, Timeline> {
+        self.timeline.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Returns `None` until [`derive_missing_keys`] has run, and an error if the call selects no key or
@@ -44,8 +52,19 @@ impl SessionRequest {
         self.key.get().map(|key| key.as_ref().map_err(CallError::clone)).transpose()
     }
 
-    pub(crate) fn create_record(&self, key: &RequestKey, outcome: SessionOutcome) -> SessionRecord {
+    pub(crate) fn create_record(
+        &self,
+        now: Instant,
+        key: &RequestKey,
+        outcome: SessionOutcome,
+    ) -> SessionRecord {
         SessionRecord {
+            details: Some(self.lock_timeline().create_details(
+                now,
+                &self.call,
+                &self.origin,
+                &outcome,
+            )),
             request_digest: key.digest,
             tree: self.tree.name.clone(),
             owner: self.origin.caller.name.clone(),

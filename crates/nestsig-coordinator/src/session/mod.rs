@@ -4,12 +4,14 @@
 
 pub(crate) mod attempt;
 pub(crate) mod erasure;
+pub(crate) mod explanation;
 pub(crate) mod final_read;
 pub(crate) mod lookup;
 pub(crate) mod pooled_attempts;
 pub(crate) mod reserved_attempts;
 pub(crate) mod retried_insertion;
 pub(crate) mod speculation;
+pub(crate) mod timeline;
 pub(crate) mod unknown_tree;
 
 use std::sync::Arc;
@@ -74,6 +76,8 @@ pub(crate) struct Session {
     log_result: Option<ResultLogger>,
     /// When it stopped waiting for its batch, or for another call.
     started_at: Instant,
+    /// The time of the current event.
+    handled_at: Instant,
 }
 
 impl Task for Session {
@@ -92,6 +96,11 @@ impl Task for Session {
         event: Event,
         commands: &mut Commands,
     ) -> Step<Answer> {
+        self.handled_at = now;
+        if let Event::Waited(wait) = event {
+            self.request.lock_timeline().record_wait(wait);
+            return Ok(None);
+        }
         if let Event::Started { .. } = event {
             self.started_at = now;
         }
@@ -202,6 +211,7 @@ impl Session {
     ) -> Self {
         Self {
             started_at: request.origin.opened_at,
+            handled_at: request.origin.opened_at,
             request: Arc::new(request),
             trees,
             state: State::Idle,
@@ -333,7 +343,7 @@ impl Session {
         };
         let record = match conclusion {
             Conclusion::Found(record) => return self.answer_from_record(*record, commands),
-            Conclusion::Decided(outcome) => request.create_record(key, outcome),
+            Conclusion::Decided(outcome) => request.create_record(self.handled_at, key, outcome),
         };
         if let SessionOutcome::Failed(culprits) | SessionOutcome::NonceLost(culprits) =
             &record.outcome

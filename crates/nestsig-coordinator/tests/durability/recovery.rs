@@ -33,6 +33,7 @@ pub(crate) fn encode_signed_record(signature: [u8; 64]) -> Bytes {
         owner: "client".into(),
         public_key: [1; 32],
         outcome: SessionOutcome::Signed(signature),
+        details: None,
     })
 }
 

@@ -61,6 +61,7 @@ fn deleted_session_answers_expired() {
             owner: "client".into(),
             public_key: [1; 32],
             outcome,
+            details: None,
         };
         let result = run_call(call.clone(), &record);
         assert_eq!(result, Err(ErrorCode::Expired), "{:?}", record.outcome);

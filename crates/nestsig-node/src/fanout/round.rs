@@ -10,6 +10,7 @@ use nestsig_wire::machine::PeerId;
 use nestsig_wire::report::{Finding, Reason};
 use nestsig_wire::{AttemptId, KeyBytes, NonceState, Report};
 
+use super::ChildId;
 use super::nonce::ChildNonce;
 
 /// What every request of a round shares.
@@ -62,6 +63,7 @@ impl Reply {
 pub struct Signed {
     pub(super) nonces: Vec<ChildNonce>,
     pub(super) replies: Vec<(PeerId, Reply)>,
+    pub(super) last_child: Option<ChildId>,
     /// The replicas that lack a reserved nonce.
     pub(super) declined_peers: Vec<PeerId>,
 }
@@ -69,6 +71,11 @@ pub struct Signed {
 impl Signed {
     pub(crate) fn nonces(&self) -> &[ChildNonce] {
         &self.nonces
+    }
+
+    /// Returns the child whose reply came last, unless all replies were known before the round.
+    pub fn get_last_child(&self) -> Option<ChildId> {
+        self.last_child
     }
 
     pub fn sum_signatures(&self) -> PartialSignature {

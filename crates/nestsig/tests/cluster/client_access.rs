@@ -19,7 +19,7 @@ fn append_config(cluster: &Cluster, name: &str, text: &str) {
     fs::write(&path, format!("{}\n{text}\n", fs::read_to_string(&path).unwrap())).unwrap();
 }
 
-fn extend_coordinator_config(cluster: &Cluster, text: &str) {
+pub(crate) fn extend_coordinator_config(cluster: &Cluster, text: &str) {
     append_config(cluster, "coordinator", text);
     cluster.send_signal("coordinator", 0, Signal::SIGHUP).unwrap();
 }

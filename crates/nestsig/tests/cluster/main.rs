@@ -34,6 +34,7 @@ mod psbt_musig;
 mod replication;
 mod revocation;
 mod runbook;
+mod session_history;
 mod signer_controls;
 mod support;
 mod wallet_guide;

@@ -62,6 +62,10 @@ async fn assert_recorded_answers(cluster: &Cluster, release: &str, kind: &str) -
             Err(error) => format!("{:?}", error.code()).to_lowercase(),
         };
         assert_eq!(&answer, expected_answer, "{session_id}");
+        match client.explain_session(session_id).await {
+            Ok(details) => assert_eq!(details.time_ms, None, "{session_id}"),
+            Err(error) => assert_eq!(format!("{:?}", error.code()).to_lowercase(), answer),
+        }
     }
     let export = run_store_command(cluster, "export --config config.toml");
     assert_eq!(export.lines().count(), 11);

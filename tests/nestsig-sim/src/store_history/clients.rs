@@ -30,6 +30,7 @@ fn create_entry(id: &str, outcome: SessionOutcome) -> Entry {
         owner: "client".into(),
         public_key: [0; _],
         outcome,
+        details: None,
     };
     Entry::new(encode_key::<SessionRecord>(id), encode_record(&record))
 }

@@ -7,6 +7,7 @@ mod checkers;
 mod concurrent_runs;
 mod corruption;
 mod evidence;
+mod explanations;
 mod freezes;
 mod holders;
 mod incarnations;

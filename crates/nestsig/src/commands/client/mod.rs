@@ -1,6 +1,7 @@
 //! The commands that act as a client of a running cluster.
 
 mod bench;
+mod history;
 mod key;
 mod message;
 mod nonce;
@@ -34,7 +35,7 @@ pub(crate) enum Command {
     Psbt(psbt::Command),
     /// Verify a BIP-340 signature offline.
     Verify(verify::Arguments),
-    /// Read or erase a recorded session.
+    /// List, read, explain or erase recorded sessions.
     #[command(subcommand)]
     Session(session::Command),
     /// Manage the nonces reserved for counterparty sessions.

@@ -1,11 +1,15 @@
 //! `nestsig session`.
 
-use super::CommonArguments;
+use super::{CommonArguments, history};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Print the recorded outcome of a session. `sign --recorded-only` also verifies it.
     Get(Arguments),
+    /// Print the recorded sessions of a tree, oldest first: time, channel, outcome, duration, message ID, client and ID.
+    List(history::ListArguments),
+    /// Print how long a recorded session took, its attempts, and the node that it waited for longest.
+    Explain(Arguments),
     /// Replace the result of a session with a tombstone. Its ID is never signed again.
     Erase(Arguments),
 }
@@ -19,10 +23,20 @@ pub(crate) struct Arguments {
 }
 
 pub(super) fn run(command: Command) -> anyhow::Result<()> {
-    let (Command::Get(arguments) | Command::Erase(arguments)) = &command;
-    let Arguments { common, session_id } = arguments;
-    common.run_with_client(async |client| match command {
-        Command::Get(_) => common.print_fields(client.get_session(session_id).await?),
-        Command::Erase(_) => common.print_fields(client.erase_session(session_id).await?),
-    })
+    match command {
+        Command::Get(Arguments { common, session_id }) => common.run_with_client(async |client| {
+            common.print_fields(client.get_session(&session_id).await?)
+        }),
+        Command::List(arguments) => history::list_sessions(arguments),
+        Command::Explain(Arguments { common, session_id }) => {
+            common.run_with_client(async |client| {
+                history::explain_session(&common, &client, &session_id).await
+            })
+        }
+        Command::Erase(Arguments { common, session_id }) => {
+            common.run_with_client(async |client| {
+                common.print_fields(client.erase_session(&session_id).await?)
+            })
+        }
+    }
 }

@@ -11,7 +11,9 @@ use nestsig_records::records::{
     DECISION_KEY_PREFIX, ReservationRecord, SessionOutcome, SessionRecord, StoredRecord,
     decode_record,
 };
-use nestsig_store::{Consistency, Entry, FIRST_CLIENT_KEY, RecordStore, UNREADABLE_VALUE};
+use nestsig_store::{
+    Consistency, Entry, FIRST_CLIENT_KEY, HISTORY_KEY_PREFIX, RecordStore, UNREADABLE_VALUE,
+};
 use nestsig_store_postgres::{PostgresConfig, PostgresStore};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -58,8 +60,10 @@ impl LineWriter {
     }
 
     pub(super) fn write_line(&mut self, Entry { key, value }: Entry) -> Result<()> {
-        if matches!(key.first(), Some(&(CANCELLATION_LOG_KEY_PREFIX | DECISION_KEY_PREFIX)))
-            || value == EXPIRED_VALUE
+        if matches!(
+            key.first(),
+            Some(&(CANCELLATION_LOG_KEY_PREFIX | DECISION_KEY_PREFIX | HISTORY_KEY_PREFIX))
+        ) || value == EXPIRED_VALUE
         {
             return Ok(());
         }

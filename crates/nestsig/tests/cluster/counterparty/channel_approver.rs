@@ -16,13 +16,18 @@ use nestsig_example_channel::{Node, Operation, format_basepoints};
 use nestsig_harness::Cluster;
 use serde_json::{Value, json};
 
-use super::fixture::{TREE, start_channel_cluster};
+use super::fixture::{TREE, connect_client};
 use crate::approver::{bind_approver, set_approver};
-use crate::support::{assert_culprit, build_request};
+use crate::support::{
+    SMALL_TOPOLOGY, assert_culprit, build_request, start_cluster, wait_until_signing,
+};
 
 /// Returns the wallet's x-only key last. It is also the close destination.
 async fn start_approved_cluster(limit_sat: u64) -> (Cluster, Client, ChannelSigner, Vec<u8>) {
-    let (cluster, client) = start_channel_cluster(&["--signer-replicas", "3"]).await;
+    let arguments = ["--allow-counterparty", "--signer-replicas", "3"];
+    let cluster = start_cluster(SMALL_TOPOLOGY, &arguments).await;
+    let client = connect_client(cluster.file()).await;
+    wait_until_signing(&client, TREE).await;
     let key = client.get_key(TREE, None, Some(Taproot::BIP86)).await.unwrap().public_key;
     let tweaked =
         TweakedPublicKey::dangerous_assume_tweaked(XOnlyPublicKey::from_slice(&key).unwrap());
