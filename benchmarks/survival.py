@@ -12,11 +12,13 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 import tomllib
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from channels import UPDATES
@@ -179,7 +181,7 @@ def start_marked_cluster() -> Iterator[Cluster]:
         for process, group_id in zip(cluster.processes, group_ids, strict=True):
             process["group_id"] = group_id
         with kill_processes(cluster, cluster.processes):
-            pass
+            print("restarting every process in its own group", file=sys.stderr)
         for process in cluster.processes:
             wait_until_ready(process)
         yield cluster
@@ -203,7 +205,14 @@ def find_target(cluster: Cluster, target: str) -> Json:
     return candidates[max(range(len(candidates)), key=lambda index: final[index] - initial[index])]
 
 
-def measure_faults(cluster: Cluster, faults: list[tuple[str, Callable[[], list[Json]]]]) -> None:
+def list_targets(cluster: Cluster, target: str) -> list[Json]:
+    """Returns the result of `find_target` as a list."""
+    return [find_target(cluster, target)]
+
+
+def measure_faults(
+    cluster: Cluster, faults: Sequence[tuple[str, Callable[[], list[Json]]]]
+) -> None:
     """Injects `faults` one after another under channel updates, and prints the effect of each."""
     periods: list[tuple[str, float, float]] = []
     period_s = FAULT_DURATION_S + RECOVERY_DURATION_S + EXPECTED_REJOIN_DURATION_S
@@ -254,7 +263,7 @@ def run_channel_faults() -> None:
         targets = ("signer", "witness", "group", "store-witness", "follower", "leader")
         with start_marked_cluster() as cluster:
             faults = [
-                (fault, lambda target=target: [find_target(cluster, target)])
+                (fault, partial(list_targets, cluster, target))
                 for target, fault in itertools.product(targets, FAULTS)
             ]
             measure_faults(cluster, faults * SETTINGS.repeat_count)
@@ -268,7 +277,7 @@ def run_channel_site_loss() -> None:
     def run_faults() -> None:
         with start_marked_cluster() as cluster:
             faults = [
-                (fault, lambda site=site: cluster.processes[site::SITE_COUNT])
+                (fault, cluster.processes[site::SITE_COUNT].copy)
                 for fault, site in itertools.product(("cut", "lose"), range(SITE_COUNT))
             ]
             measure_faults(cluster, faults * SETTINGS.repeat_count)
