@@ -9,7 +9,7 @@ import time
 import uuid
 from pathlib import Path
 
-from support.api import can_sign, send_long_request
+from support.api import can_sign, get_culprit_paths, send_long_request
 from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import create_completion, reserve_nonce
 from support.cluster import create_two_signer_cluster
@@ -17,11 +17,12 @@ from support.commands import compile_preload
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
 from support.processes import get_process, is_ready, read_metric, restart_with, restart_with_log
+from support.store_witnesses import find_store_witnesses, start_processes
 
 
 def test_restored_host_reuses_nonce():
-    """The signers, their witnesses and the store are restored after a reserved nonce has signed.
-    With `--control`, the witnesses keep running.
+    """The signers, the store and the witnesses of both are restored after a reserved nonce has
+    signed. With `--control`, the signers' witnesses keep running.
     """
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [coordinator], root = cluster.find_processes("coordinator"), Path(cluster.directory.name)
@@ -36,9 +37,12 @@ def test_restored_host_reuses_nonce():
         time.sleep(2)
         reservation = reserve_nonce(cluster, "n")
         require("public_nonce" in reservation, f"no reservation: {reservation}")
-        cluster.kill_process(coordinator)
-        directory = Path(coordinator["data_dir"])
-        shutil.copytree(directory, root / "snapshot")
+        # A current store witness would refuse the restored store before any signer is asked.
+        store_witnesses = find_store_witnesses(cluster)
+        store_processes = [coordinator, *store_witnesses]
+        for process in store_processes:
+            cluster.kill_process(process)
+            shutil.copytree(process["data_dir"], process["data_dir"] + ".snapshot")
         for process in processes:
             os.kill(process["pid"], signal.SIGRTMIN + 1)
         require(
@@ -47,6 +51,7 @@ def test_restored_host_reuses_nonce():
         )
 
         def sign_with_reservation(session_id):
+            start_processes(cluster, store_witnesses)
             restart_with_log(cluster, coordinator)
             can_sign(cluster, 10)
             body = create_completion(reservation, "n", timeout_ms=5000)
@@ -55,10 +60,11 @@ def test_restored_host_reuses_nonce():
 
         first = sign_with_reservation("first")
         require("signature" in first, f"the first session got {first}")
-        for process in [coordinator, *processes]:
+        for process in store_processes + processes:
             cluster.kill_process(process)
-        shutil.rmtree(directory)
-        (root / "snapshot").rename(directory)
+        for process in store_processes:
+            shutil.rmtree(process["data_dir"])
+            Path(process["data_dir"] + ".snapshot").rename(process["data_dir"])
         for process, pid_path in zip(processes, pid_paths, strict=True):
             process["pid"] = int.from_bytes(pid_path.read_bytes(), sys.byteorder)
             os.kill(process["pid"], signal.SIGRTMIN + 2)
@@ -67,6 +73,7 @@ def test_restored_host_reuses_nonce():
         second.get("public_nonce") != first["public_nonce"],
         "one public nonce has two partial signatures, for different messages",
     )
+    require(get_culprit_paths(second), f"no signer has refused the second session: {second}")
 
 
 def test_signer_accepts_witness_on_its_own_host():
