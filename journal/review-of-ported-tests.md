@@ -105,3 +105,27 @@ The example channel's count of signatures is a range, because reconnections repe
 
 The same review read the signer. It found one defect of the audit log, [now fixed](binding-sign.md): after `signed` and a refused repeat, a later repeat sent the kept reply without a line.
 The log then read as if the signature had been withheld.
+
+## Third review: scripts that no longer run unchanged
+
+Twelve scripts that reproduced bugs of `21bc6881` fail at `b599022e`, each before its verdict. A model reader that wrote none of the fixes compared each with the project's test,
+and ran the scenarios on that build. It read the two Rust tests without running them. No script exposed a bug of the product.
+
+| Script | Why it fails | The project's test | As strict? |
+|---|---|---|---|
+| `restored_host_reuses_nonce` | Its preload library was not built. With that, it passes. | Same name | **Now.** The test left the store witnesses running, so the store was refused and no signer was asked. It restores them too, and requires a signer's refusal. † |
+| `partial_backup_accepts_foreign_table` | It signs with arbitrary IDs, which `store recover` now closes. | Same name, new; `table_file_of_another_store_is_never_read` | Stricter: the backup lacks the foreign signature even among unverified results. † |
+| `partial_backup_misses_lost_flush` | `store export` exits with 1, since the restore withholds the results. | Same name | Stricter: a warning does not excuse the erased signature. |
+| `removed_address_hides_late_leaf` | It waits for a count of reservations that now includes kept replies. | Same name, new; `repeats_name_the_late_leaf_below_a_removed_address` | Yes, and without the pause of 2 s before the repeats. † |
+| `devices_without_bookmarks_admit_old_store` | Bookmarks are gone. | `devices_admit_old_store`, new | Yes. It requires the refusal instead of repeating the call for 8 s. `older_disk_admits_old_store` has no devices. † |
+| `peer_withholds_last_record_of_crashed_writer` | No store witnesses | `peer_withholds_last_records_of_crashed_writer` | **Now.** It had one trial, kills 0.1 s apart and a limit of 15 s. It has the script's five trials, simultaneous kills and 8 s, and also kills a witness. It omits the idle 3 s before each trial. |
+| `query_of_lost_reservation_answers_not_found` | The same | `peer_deletes_lost_reservation_during_query`, new | Yes. The scenario of the script's name checks how long `lost` lasts, but has no PostgreSQL and no peer. |
+| `full_notify_queue_stops_verdicts` | The same | In `postgres_limits_stop_verdicts` | Stricter: a warning does not replace the verdict. That is due within 8 s, instead of at the third call after 2 s. |
+| `read_only_database_blocks_lookups` | The same | In `postgres_needs_no_operator` | Stricter: also after a restart, and signing must resume. |
+| `self_promoted_primary_is_refused` | The same | In `postgres_needs_no_operator` | Yes, and it adds a lookup. |
+| `wal_archiver_blocks_start` | The same | In `postgres_needs_no_operator` | Yes |
+| `unanswered_address_stops_fenced_store` | `failover_is_fenced` is refused. | `unanswered_address_stops_store` | Yes, without that setting |
+
+† The scenario also ran against `21bc6881`, and violated its promise. For that run, the backup's scenario omitted `--include-unverified-results`, which that release lacks.
+
+The six new or changed scenarios passed 5 of 5 runs, and once with `--control`.

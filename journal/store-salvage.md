@@ -29,4 +29,4 @@ then rebuilt. So `table_identity.rs` derives the ID itself. An intact file with 
 **Cost** One truncated table file withholds all results, since its ID was in the lost end. Table files that a truncated manifest omits are not read, so their IDs are missing
 from the backup; `store recover` closes those.
 
-**Tests** The scenarios of those names, and `damaged_tables.rs` for the foreign file.
+**Tests** The scenarios of those names, and `damaged_tables.rs`.

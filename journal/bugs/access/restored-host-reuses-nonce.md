@@ -29,4 +29,4 @@ that must sign. No rule can tell them apart. A container runtime that gives each
 
 **Cost** A second host per signer, and 34 bytes per link, without a further round trip. A process that is migrated by checkpoint loses its reservations.
 
-**Tests** Both scenarios in `test_restored_host_reuses_nonce.py`, and `restores` in `nestsig-node`.
+**Tests** Both scenarios in `test_restored_host_reuses_nonce.py`, and `restores` in `nestsig-node`. A model reader [repaired the first](../../review-of-ported-tests.md#third-review-scripts-that-no-longer-run-unchanged), which had stopped reaching the signers.

@@ -2,7 +2,7 @@
 
 **Found by** the simulator, in seed 8237 of commit 686ee2d.
 
-**Scripts** None. It has not been tried with real processes.
+**Scripts** `removed_address_hides_late_leaf`, for the removed link. The rest has not been tried with real processes.
 
 **Symptom** A leaf stalls while its group still supplies nonces. A call with a timeout of 655 ms answers `outcome_unknown` with `g0: late`, and not `g0/s3`.
 The path is a prefix of the right one, and nothing is recorded.
