@@ -64,3 +64,43 @@ In each round, one replica signs while a second is cut off. The first is then ki
 
 A rollback of the replica together with its witness does reuse nonces, as the security model says. The same file runs that case, to show that the check can fail.
 The first version sent a Sign only after a successful Fetch, which spared 38% of the signed nonces a second request. It now also tries every earlier nonce ID.
+
+## Measurements
+
+All runs used one machine with 32 AMD EPYC threads, no IFMA and at most 1% steal time, with the stores on a tmpfs. The layout has three signer replicas, two group replicas,
+three coordinators and six store witnesses. *Early* is the table before it was merged, with the hedges of `88bc6737`. *Late* is `4d7f9781`.
+
+### Faults
+
+`--tree custody --rate 4000`, with 120,000 channels. Each fault lasts 4.5 s. The firewall cuts off a process by its group ID and its ports. A site is every third process, and
+the client is in none. Losing a site cuts it off before the kill, so that no connection is reset.
+
+| Run | Build | Faults | Missed | Slowest session | Worst second's p99 |
+|---|---|---|---|---|---|
+| `channel-faults --repeat-count 1`, 200 s | Early | Kill, pause, partition and restart of the busiest signer replica and its witness | 0 | | 72 to 149 ms |
+| | | The same for a group and a store witness | 0 | | 49 to 167 ms |
+| | | The same for a follower and the leader | 0 | 412 ms in the whole run | 59 to 393 ms |
+| `channel-site-loss --repeat-count 1`, 56 s | Early | 3 partitions, 3 losses | **4** | 480 ms | 423 to 450 ms |
+| `channel-site-loss --repeat-count 2`, 104 s | Late | 6 partitions, 6 losses | 0 | 430 ms | 324 to 376 ms |
+
+The late run had no local reservation after any fault. The early one did not count them, so it does not prove their role in its misses.
+
+`rolling-restart --tree large` (early) restarted 130 processes in 92 s, and all 120,000 reservations were `live` at the first query. A signer was ready 0.44 to 0.55 s after its start,
+and a witness's signers after 0.65 to 0.77 s. On four busy cores, with `custody`, a join took up to 5.6 s, and the first query left 7,748 reservations `unknown` and none `lost`.
+
+`nestsig-faults run --replicas --shared-reservations --channel-updates --rate 100` found no violation in 24,022 sessions and about 310 faults, on a busy machine.
+
+### Cost
+
+With delayed replies, `--duration-s 10 --channel-count 20000`, and one run each. These runs are shorter than those of a published rate, and may miss a flush.
+
+| | Build | Local | Shared | Change |
+|---|---|---|---|---|
+| `custody`: held rate, and the next rate tried | Late | 11,566; 12,229 | 8,750; 9,252 | -24% |
+| `custody` at 4,000/s: CPU per session, of which signers and witnesses | Late | 2.67; 0.79; 0.25 ms | 3.57; 1.51; 0.36 ms | +34% |
+| The same: p99 of the slowest call | Late | 49 ms | 50 ms | |
+| `large` at 4,000/s: CPU per session, of which signers and witnesses | Early | 5.98; 2.82; 0.31 ms | 7.09; 4.36; 0.39 ms | +19% |
+| The same: p99 of the slowest call | Early | 95 ms | 184 ms | |
+
+The target was a third of the held rate at most. `custody` meets it. `large` needs 28 of the 32 threads at 4,000/s and does not hold that rate, and its held rate was not searched.
+It has three times the signers, so its loss may be higher. On separate machines the added work falls on the two replicas that are otherwise idle, which was not measured.
