@@ -61,6 +61,7 @@ In each round, one replica signs while a second is cut off. The first is then ki
 | Run | Faults | Signing requests | Signed nonces | Of those, sent another request | With two partial signatures |
 |---|---|---|---|---|---|
 | `NESTSIG_FAULT_COUNT=1002 NESTSIG_FAULT_SEED=7` | 334 kills, 334 rollbacks, 334 clones and 363 further restarts | 376,022 | 11,060 | 11,060 | 0 |
+| The merged table, with 168 rounds for each of the seeds 11 to 16 | 336 of each, and 369 further restarts | 387,508 | 11,073 | 11,073 | 0 |
 
 A rollback of the replica together with its witness does reuse nonces, as the security model says. The same file runs that case, to show that the check can fail.
 The first version sent a Sign only after a successful Fetch, which spared 38% of the signed nonces a second request. It now also tries every earlier nonce ID.
@@ -88,7 +89,7 @@ The late run had no local reservation after any fault. The early one did not cou
 `rolling-restart --tree large` (early) restarted 130 processes in 92 s, and all 120,000 reservations were `live` at the first query. A signer was ready 0.44 to 0.55 s after its start,
 and a witness's signers after 0.65 to 0.77 s. On four busy cores, with `custody`, a join took up to 5.6 s, and the first query left 7,748 reservations `unknown` and none `lost`.
 
-`nestsig-faults run --replicas --shared-reservations --channel-updates --rate 100` found no violation in 24,022 sessions and about 310 faults, on a busy machine.
+`nestsig-faults run --replicas --shared-reservations --channel-updates --rate 100` found no violation in 24,022 sessions and 313 faults, on a busy machine.
 
 ### Cost
 
