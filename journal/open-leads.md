@@ -5,6 +5,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Area | Lead |
 |---|---|
 | Access | Block-level copies of one disk with equal MAC addresses freeze each other. |
+| Access | A shared group's replica without an entry forwards any parent's Cancel. A process that also hosts a node of the other parent's tree knows its attempt IDs, and could so end its reservations. |
 | Blame | After a replica is removed during an attempt, calls named the ancestor of a slow leaf below it, in 4 of 4 runs. A wait for a pool or window counts against the child that failed last. |
 | Blame | Healthy children were named as `late`, unrecorded, after a coordinator's pause, during store faults and during the removal of an address. |
 | Blame | A build that only started sealing jobs before its flush had one session of 36 ms, against a limit of 15, in `no_session_fails_when_any_one_process_is_lost`. |

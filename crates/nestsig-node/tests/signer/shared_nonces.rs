@@ -197,7 +197,7 @@ fn restore_from_a_snapshot_erases_the_signature() {
 
 #[test]
 fn another_parent_cannot_block_a_cancellation() {
-    // A group learns the attempt IDs of its siblings in a tree, and may be a parent of their signers in another.
+    // A node learns the attempt IDs of its tree, and its process may host another parent of that tree's signers.
     for [owner, other] in [["parent", "second-parent"], ["second-parent", "parent"]] {
         let replicas = &mut Replicas::start();
         let header = replicas.networks[0].create_header();
