@@ -49,6 +49,19 @@ So the guess is that cache misses dominate, since each session's allocations pas
 - **Search hints** save 3%. Each change of a window's load searched its samples, about ten times per session.
 - The check of an ID has no branch per character now. That was not timed by itself.
 
+## Result
+
+One run each at `ab1e419b`, with at most 1% steal time. Every session was signed in time.
+
+| 100,000 sessions/s | p50, p99, ms | Worst second's p99 | µs per session on the thread; busiest thread |
+|---|---|---|---|
+| Three coordinators, 60 s | 42, 63 | 81 | 21.5; 72% |
+| The same with random IDs, 20 s | 44, 81 | | 20.9; 70% |
+| Two coordinators, 60 s | 60, 462 | 638 | 18.5; 93% |
+
+**Three coordinators meet the target, and two have no headroom.** Their typical second has a p99 of 89 ms, and one burst of unknown cause took two seconds to drain.
+The thread takes 1.3 µs more than in series 2. That is another machine and a longer run, with other changes to sessions in between, so the answers' move to the API's threads has no figure of its own.
+
 ## Not built
 
 | Option | Reason |

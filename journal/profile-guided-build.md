@@ -42,7 +42,20 @@ same generic code in `nestsig-node`. A build for coordinators and groups alone w
 **Paced aggregation** cut the groups' background jobs from 1,590 to 440 per second, and their CPU by 4%. I expected twice that, and fewer frames, but refills already share
 the frames of requests. It also lowered an overloaded tree's throughput in the simulator, from at least 270 to 245 of 300 sessions/s.
 
+## Result
+
+`21bc6881` and `ab1e419b` alternately, for 4 s per rate, with at most 1% steal time. Runs that short compare the builds, and show no sustained rate.
+
+| | `21bc6881` | `ab1e419b` | Ratio of the medians |
+|---|---|---|---|
+| CPU at 4,000/s, µs | 3,872; 3,918; 3,868 | 3,613; 3,696; 3,439 | 0.93 |
+| Its p99, ms | 32.5; 31.9; 33.7 | 26.8; 27.7; 26.8 | 0.82 |
+| Highest of 8,500, 10,000, 11,500 and 13,000/s with p99 within 100 ms | 10,000 three times | 10,000; 11,500; 11,500 | 1.15 |
+
+At 10,000/s both builds take 2.2 to 2.5 ms per session, so 32 threads allow at most 13,000 to 14,000/s. Half of that time is arithmetic.
+
 ## Left
 
+- p99 is now 5.7 ms below that of `21bc6881`, so batches every 8 ms would fit, for an estimated 0.85 of its CPU. That was known only after the last run.
 - The signers' witnesses take 6% for one frame per signer and batch. Signers on different hosts cannot share it.
 - Each call wakes an API thread and the I/O thread, although it then waits for its batch: at most 3%.

@@ -137,6 +137,8 @@ and a store grows at any higher rate. More pages at once double p99, probably be
 
 Now the leader sweeps 8 pages at once, and the other members only up to a horizon that is 60 s old, in case the leader has no retention period. There was a second limit: each page's scan
 counted toward the duty cycle of 5%, so a scan of 1 ms allowed 25,000 deletions/s.
+In one run of 24 s at 40,000 sessions/s with a retention of 4 s, p50 and p99 were 28 and 45 ms, and 52 in the worst second. It deleted 626,000 records of about 840,000 that had expired,
+or 24,000/s. The run was too short to show whether that lag stays bounded.
 
 ## Catch-up
 
