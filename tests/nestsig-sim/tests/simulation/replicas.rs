@@ -218,3 +218,20 @@ fn paused_replica_behind_delayed_links_costs_one_round_of_hedges() {
         "{slowest:?} against {healthy:?}"
     );
 }
+
+/// A hedge that starts just before a held request is answered loses too.
+#[test]
+fn postponed_hedges_do_not_stay_postponed_under_held_requests() {
+    for round_trip_ms in [10, 60] {
+        let simulation = &mut start_simulation(create_distant_spec(round_trip_ms, false));
+        let [.., calls] = [(26, 500), (55, 1500), (26, 1500), (26, 500)].map(|(percent, ms)| {
+            let delay = RecordDelay { percent, delay: Duration::from_millis(250) };
+            simulation.inject_fault("team-1", 0, Fault::HeldRequests(delay));
+            run_sessions(simulation, "custody", 500, ms)
+        });
+        let entries = simulation.wait_for_calls(calls);
+        let limit = Duration::from_millis(250);
+        let percent = 100 * entries.iter().filter(|x| x.latency > limit).count() / entries.len();
+        assert!(percent < 10, "round trip {round_trip_ms} ms: {percent}% took over {limit:?}");
+    }
+}
