@@ -20,7 +20,6 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
 | Manual | "Add a replica" fails if it is repeated after its end. On PostgreSQL, the backup block exits before it saves the directories. `bench --channel-updates` keeps a nonce ID that has expired. |
 | Overload | On [60 machines](where-the-time-goes.md#after-the-binding-sign-and-stripes), one client got no signature for 17 s while the coordinators signed 31,000/s. Its scan of all pending calls is the suspect. |
-| Replicas | In the same runs, p50 at 40,000/s was 1.5 to 1.9 times that of `54d0663a`, with one slow group host. The fix for the sessions that a paused group host [failed](fetch.md) has not run there. |
 | Overload | At 300 sessions/s with reserved nonces, over a link of 200 ms, with paused coordinators and too few cores, 6 to 78% had no final answer after five calls. Later repeats signed all. |
 | Overload | With one signer of 50 sessions/s and 500 simulated reserved sessions/s, 4 of 24 ordinary sessions of another tree were late. `bench --reservations 2500` ended without a history on one busy core. |
 | PostgreSQL | Each restart of a coordinator during a standby's outage left about 7 backends waiting. |
@@ -36,3 +35,5 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Stores | By reading, the conversion refuses a Raft log with the gap that `21bc6881` can leave behind [a tail of a higher term](raft-higher-term-tail.md). That member must be emptied. |
 | Simulator | Seeds 237 and 1100 have failed with one late call below the capacity, at a timeout of 200 ms. |
 | Reservations | A pass just before the grace period of an unrecorded reservation ends delays its release by 10 minutes. |
+| Replicas | The fix for the reserved sessions that a paused group host [failed](fetch.md) has not run on 60 machines. |
+| Replicas | From idle, the first second at 40,000/s has up to four times the later p99. [Filling the pools](shedding.md#a-sudden-load) is the suspect. |

@@ -90,3 +90,25 @@ Stripes now have that tolerance and gain. Attempts fell from 1.04 to 1.09 per se
 
 From idle to 33,000/s, the simulated coordinators kept one stripe for 300 ms and had only three after 1 s, since the rate that chose them was limited by that one stripe. They now also count arriving sessions, over 80 ms.
 That made three stripes after 150 ms, but p50 in the first 1.2 s only fell from 332 to 303 ms: filling the pools of four levels takes 35% more nonces. Growing them four times slower gave 165 ms there, and no gain on the machines.
+
+## On a faster set
+
+[The time table](where-the-time-goes.md#after-shedding) has the results of all changes together. At 40,000/s, two runs of 13 s each could not tell the variants apart:
+
+| Variant of `ad970c94` | p50, p99 in ms | Groups' CPU, µs |
+|---|---|---|
+| **As committed** | 92, 298; 95, 221 | 433, 426 |
+| Stripes with the tolerance and gain of one stripe | 81, 243; 99, 261 | 427, 470 |
+| All replicas of each child | 108, 264; 76, 241 | 486, 473 |
+
+The client's choice of coordinators was not measured alone.
+
+## A limit on the age
+
+With held requests, that set took only 1.03 attempts per session, although 26% of the attempts stall. The least age had risen to the length of the stall: a hedge that starts just before a held request is
+answered loses, and raised it further. The simulator showed the same over a link of 60 ms, where 27% of the sessions took over 250 ms. With a limit of 200 ms, none did.
+
+Limits of 75 to 180 ms also ended that, but left the devices of 8 and 3 ms with 168 to 345 hedges, against 133 (one seed each). Stalls shorter than the limit can still keep their hedges postponed.
+
+Held requests were not improved. In the simulator, at 2,000/s over links of 10 ms, they multiply p99 by 1.8, with 1.8 attempts per session and equally without the least age.
+Fewer attempts need more rounds: 1.35 per session takes four at p99. The ratio of real processes was not measured again.

@@ -230,3 +230,62 @@ One run of 34 s had updates at 20,000/s, uniform over 40,000 channels, which is 
 ## After shedding
 
 **Question** With [shedding](shedding.md), what do 60 machines sign against `577afc1a`, and where does the time go? Is every session signed while one machine of each role is paused, cut off or loses power?
+
+**Answer** `b7b46391` signed 94,000 and 98,000 of 100,000/s, against 64,000 and 73,000, and its p50 at 40,000/s was 45% lower. No latency target is met. This set's arithmetic was as fast as the second's.
+
+1. **The coordinators' hosts are now the tail at 40,000/s.** They lost 20 to 34% of their time to steal, and a store commit's p99 is 26 ms. The tree has 112 of the slowest sessions' 220 ms, against 508 of 712 before.
+   The first second from idle had a p99 of 391 and 795 ms, and the median second about 220.
+2. **At 100,000/s the machines are nearly full.** The median signer host is 80% busy, and the busiest coordinator's I/O thread 89%. Tunnels and steal take 27% of the signers' cores.
+3. **Slow hosts get little work.** The busiest group host, with 61% steal, had under 5% of a median host's bytes.
+
+| Offered sessions/s; cells have the signed rate, p50 and p99 | `577afc1a` | `b7b46391` |
+|---|---|---|
+| 40,000 | 40,000: 161, 837; 40,000: 160, 673 | 40,000: 84, 264; 40,000: 92, 412 |
+| 100,000 | 64,400: 488, 1,737; 72,500: 463, 1,666 | 93,800: 595, 1,296; 98,200: 398, 1,309 |
+
+These are two alternating runs of 20 s each, from idle and with delayed replies. Both builds had the client of `ad970c94`, and signer `s` had its replicas on hosts `s` and `s + 7`. That commit lacks the later work on the
+coordinator's I/O thread. In runs of 13 s, it had 92, 298 and 95, 221 at 40,000/s, and signed 86,800 of 100,000/s. No signature was invalid. Held requests ran before the [limit on the hedges' age](shedding.md#a-limit-on-the-age).
+
+| Times in ms | `577afc1a` 40,000 | 40,000 | 60,000 | `577afc1a` 100,000 | 100,000 | Held 40,000 | Channels 20,000 |
+|---|---|---|---|---|---|---|---|
+| Signed and verified per second | 40,050 | 40,016 | 59,979 | 72,521 | 98,183 | 39,933 | 19,970 |
+| Not signed within 2 s, % | 0 | 0 | 0 | 28 | 1.9 | 0 | 0 |
+| Signed: p50, p90, p99, maximum | 160 / 367 / 673 / 1,130 | 92 / 186 / 412 / 866 | 154 / 292 / 416 / 622 | 463 / 960 / 1,666 / 2,070 | 398 / 896 / 1,309 / 1,890 | 161 / 389 / 580 / 1,105 | 183 / 312 / 555 / 1,095 |
+| p99 of a second (spread) | 339 / 778 / 909 | 203 / 271 / 795 | 327 / 438 / 529 | ∞ / ∞ / ∞ | 755 / 1,694 / ∞ | 514 / 698 / 831 | 460 / 700 / 818 |
+| Attempts per session | 1.18 | 1.02 | 1.01 | 1.01 | 1.02 | 1.03 | 1.04 |
+| Least latency, and signed p50 ÷ it | 18 / 9.1 | 18 / 5.2 | 18 / 8.7 | 18 / 26 | 18 / 23 | 18 / 9.1 | 18 / 10 |
+| Arithmetic limit of coordinators, groups, signers, 1,000/s | 2,899 / 1,090 / 434 | 2,899 / 1,090 / 434 | 2,899 / 1,090 / 434 | 2,899 / 1,090 / 434 | 2,899 / 1,090 / 434 | 2,899 / 1,090 / 434 | 2,899 / 1,090 / 434 |
+| Network limit of groups, 1,000/s | 266 | 307 | 308 | 298 | 301 | 305 | 181 |
+| Phase batch: typical, slowest 1% | 6.9 / 11 | 6.3 / 9.0 | 6.6 / 13 | 9.3 / 10 | 9.9 / 20 | 7.4 / 15 | 6.3 / 11 |
+| Phase lookup: typical, slowest 1% | 3.3 / 11 | 1.5 / 7.8 | 3.4 / 20 | 26 / 21 | 20 / 53 | 4.5 / 28 | 5.6 / 27 |
+| Phase admission: typical, slowest 1% | 0.3 / 1.8 | 0.0 / 0.9 | 0.0 / 3.2 | 51 / 345 | 0.9 / 207 | 0.3 / 5.2 | 0.1 / 51 |
+| Phase preparation: typical, slowest 1% | 4.1 / 9.4 | 2.7 / 8.3 | 5.3 / 29 | 26 / 40 | 22 / 49 | 6.1 / 33 | 6.0 / 32 |
+| Phase tree: typical, slowest 1% | 95 / 508 | 50 / 112 | 73 / 133 | 211 / 684 | 189 / 692 | 98 / 318 | 72 / 177 |
+| Phase verification: typical, slowest 1% | 4.4 / 24 | 2.0 / 13 | 5.0 / 28 | 23 / 49 | 25 / 80 | 6.0 / 47 | 3.6 / 32 |
+| Phase recording: typical, slowest 1% | 48 / 146 | 23 / 69 | 58 / 179 | 80 / 133 | 93 / 242 | 51 / 144 | 38 / 92 |
+| All phases: typical, slowest 1% | 162 / 712 | 86 / 220 | 152 / 405 | 426 / 1,282 | 359 / 1,344 | 174 / 590 | 132 / 421 |
+| Store commit: p50, p99 | 3.2 / 39 | 2.2 / 26 | 2.3 / 46 | 2.1 / 45 | 3.5 / 47 | 2.5 / 44 | 3.2 / 33 |
+| Replies to depth 0: p50 (spread) | 44 / 48 / 48 | 28 / 40 / 40 | 43 / 52 / 52 | 103 / 108 / 108 | 87 / 114 / 114 | 31 / 53 / 53 | 40 / 55 / 55 |
+| Replies to depth 0: p99 (spread) | 440 / 456 / 456 | 98 / 119 / 119 | 157 / 165 / 165 | 625 / 665 / 665 | 722 / 761 / 761 | 349 / 355 / 355 | 235 / 287 / 287 |
+| Replies to depth 3: p50 (spread) | 13 / 16 / 17 | 11 / 12 / 12 | 13 / 15 / 15 | 26 / 31 / 34 | 26 / 29 / 29 | 11 / 13 / 13 | 13 / 15 / 19 |
+| Replies to depth 3: p99 (spread) | 60 / 261 / 335 | 34 / 40 / 42 | 48 / 60 / 63 | 118 / 170 / 178 | 161 / 417 / 542 | 114 / 253 / 256 | 74 / 133 / 182 |
+| Coordinators: computing, kernel, other, steal, disk, idle, % | 15 / 5 / 12 / 31 / 3 / 34 | 16 / 6 / 13 / 27 / 4 / 35 | 19 / 5 / 10 / 31 / 3 / 31 | 23 / 5 / 9 / 19 / 2 / 43 | 29 / 6 / 10 / 25 / 3 / 28 | 18 / 6 / 10 / 34 / 3 / 30 | 31 / 6 / 11 / 21 / 3 / 28 |
+| Coordinators: CPU µs, KB sent per session | 117 / 1.3 | 126 / 1.2 | 96 / 1.1 | 91 / 1.2 | 83 / 1.2 | 138 / 1.2 | 430 / 2.4 |
+| Coordinators: busiest I/O thread runs, queues, % | 57 / 3.2 | 55 / 4.4 | 62 / 3.0 | 87 / 3.4 | 89 / 6.3 | 62 / 4.0 | 68 / 15 |
+| Busiest Raft thread, disk, % | 33 / 79 | 40 / 84 | 39 / 93 | 32 / 80 | 44 / 86 | 37 / 89 | 51 / 86 |
+| Coordinators: a pool is empty, % of time (spread) | 12 / 24 / 24 | 0.0 / 0.0 / 0.0 | 0.0 / 0.0 / 0.0 | 11 / 19 / 19 | 0.0 / 0.0 / 0.0 | 0.0 / 0.0 / 0.0 | 4.3 / 4.3 / 4.3 |
+| Groups: computing, kernel, other, steal, disk, idle, % | 17 / 4 / 15 / 7 / 0 / 58 | 16 / 4 / 17 / 9 / 0 / 54 | 21 / 5 / 19 / 9 / 0 / 46 | 22 / 4 / 15 / 4 / 0 / 54 | 33 / 6 / 21 / 7 / 0 / 32 | 16 / 4 / 16 / 10 / 0 / 55 | 20 / 5 / 21 / 11 / 0 / 44 |
+| Groups: CPU µs, KB sent per session | 417 / 32 | 417 / 28 | 363 / 27 | 312 / 28 | 327 / 28 | 417 / 28 | 1,012 / 47 |
+| Groups: busiest I/O thread runs, queues, % | 43 / 5.4 | 45 / 6.4 | 53 / 12 | 52 / 14 | 59 / 15 | 53 / 11 | 53 / 12 |
+| Groups: a pool is empty, % of time (spread) | 0.0 / 11 / 22 | 0.0 / 0.0 / 6.2 | 0.0 / 0.0 / 5.9 | 12 / 24 / 35 | 28 / 53 / 71 | 0.0 / 0.0 / 5.6 | 0.0 / 4.3 / 17 |
+| Signers: computing, kernel, other, steal, disk, idle, % | 23 / 4 / 14 / 6 / 0 / 54 | 22 / 4 / 15 / 8 / 0 / 51 | 30 / 5 / 17 / 11 / 0 / 37 | 32 / 4 / 15 / 3 / 0 / 45 | 45 / 7 / 20 / 7 / 0 / 21 | 23 / 3 / 14 / 8 / 0 / 52 | 26 / 5 / 17 / 10 / 0 / 43 |
+| Signers: CPU µs, KB sent per session | 576 / 8.1 | 537 / 7.0 | 498 / 6.9 | 451 / 7.4 | 465 / 7.1 | 571 / 7.0 | 1,287 / 7.8 |
+| Signers: busiest I/O thread runs, queues, % | 38 / 9.2 | 48 / 9.5 | 48 / 17 | 35 / 18 | 44 / 24 | 48 / 9.2 | 48 / 17 |
+| Busiest group host ÷ median | reply 3.0x, work 0.5x, arithmetic time 1.3x, busy 86%, steal 64% | reply 2.2x, work 0.0x, arithmetic time 1.3x, busy 74%, steal 61% | reply 1.0x, work 1.1x, arithmetic time 1.1x, busy 68%, steal 26% | reply 3.6x, work 0.6x, arithmetic time 1.0x, busy 78%, steal 46% | reply 1.8x, work 0.0x, arithmetic time 1.3x, busy 78%, steal 63% | reply 1.7x, work 0.2x, arithmetic time 0.9x, busy 74%, steal 55% | reply 2.2x, work 0.2x, arithmetic time 1.3x, busy 81%, steal 63% |
+| Last signer host ÷ median | reply 1.9x, work 1.0x, arithmetic time 1.0x, busy 74%, steal 39% | reply 1.9x, work 0.3x, arithmetic time 1.1x, busy 56%, steal 29% | reply 2.1x, work 0.3x, arithmetic time 1.0x, busy 75%, steal 50% | reply 1.5x, work 0.8x, arithmetic time 1.1x, busy 66%, steal 8% | reply 1.4x, work 1.1x, arithmetic time 1.0x, busy 87%, steal 17% | reply 1.5x, work 0.4x, arithmetic time 1.1x, busy 55%, steal 20% | reply 3.3x, work 0.2x, arithmetic time 1.0x, busy 86%, steal 67% |
+
+### Faults at 40,000/s
+
+In one run of 95 s, a host of groups, one of signers, a witness's and a coordinator's were each paused for 3 s. Others of each role were then cut off for 3 s, and then lost power and restarted after 3 s.
+**All 3,799,515 sessions were signed,** with a p50 of 77 and a p99 of 353 ms. The slowest took 1,161 ms in the first second, before any fault, and 775 ms during one. Which coordinator led was not recorded.
+The run was not repeated at 100,000/s, which these machines do not hold without a fault.
