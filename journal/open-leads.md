@@ -37,3 +37,4 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Reservations | A pass just before the grace period of an unrecorded reservation ends delays its release by 10 minutes. |
 | Replicas | The fix for the reserved sessions that a paused group host [failed](fetch.md) has not run on 60 machines. |
 | Replicas | From idle, the first second at 40,000/s has up to four times the later p99. [Filling the pools](shedding.md#a-sudden-load) is the suspect. |
+| Simulator | `unequally_slow_devices_share_the_load_with_few_hedges` and `queue_that_both_replicas_share_does_not_divide_the_load_for_long` miss their limits with one of five seeds. |

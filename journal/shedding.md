@@ -15,7 +15,7 @@ A nonce fixes the replicas of its whole subtree. It used to pass four first-in, 
 
 | Change | Why |
 |---|---|
-| A pool hands out its newest nonce, but for 32 of 1,024 | The rest is a reserve, and a choice takes effect after the refills' round trips. The old ones leave before they expire. |
+| A pool hands out its newest nonce, but for 16 of 1,024. All measurements here had 32, which sent a standby 6% long after a burst. | The rest is a reserve, and a choice takes effect after the refills' round trips. The old ones leave before they expire. |
 | A proportional-integral controller lowers the share of a replica that is slower than its siblings | A delay that all replicas share moves nothing, and the load returns by itself. It replaces the learned capacities and the undoing of futile divisions. |
 | With one stripe it starts only after a lasting queue, and tolerates half of that queue for 2 s | A burst then ends quickly. Only a replica that is still too slow afterwards is balanced closely, and loses reserved nonces. |
 | Late refills no longer renumber the stripes | That moved load in the whole subtree. |

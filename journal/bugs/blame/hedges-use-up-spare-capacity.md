@@ -43,7 +43,7 @@ With a timeout of 400 ms and 100 to 400 sessions/s of capacity, one run of 1,500
 one to six, and with hedging off none of 120. Postponing the hedges of overtaken attempts behind a queue of 1/8 or 1/32 of the time left 10. A limit of 1/64 for probes, with 1/16
 for those hedges, left 5, which so few seeds cannot tell from chance.
 
-**Its fix** A probe that loses against the attempt before it postpones the tree's next probes to 1.5 times that attempt's duration, and at most to 8 usual latencies. That age decays in 5 s,
+**Its fix** A probe that loses against the attempt before it postpones the tree's next probes to 1.5 times that attempt's duration, and at most to 8 usual latencies and 200 ms. That age decays in 5 s,
 and halves with each useful hedge. The queue is thus inferred from the probes' results, not from the latest reply.
 
 | Option | Seeds with a late call |
