@@ -14,6 +14,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Checkers | While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
 | Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. |
 | Checkers | `run_with_paused_witnesses_loses_no_reservation` failed once with an unexplained `interrupted`, at a load average of 100. Its output was not kept, and 20 further runs under load passed. |
+| Checkers | The simulator now accepts a loss after unreliable links at *any* witness, since its conflict erases every nonce. Only the author of that change has read it. |
 | Links | The entries of removed replicas are never freed. |
 | Checkers | The fault harness's per-minute figures count no session of `--channel-updates`. |
 | Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |

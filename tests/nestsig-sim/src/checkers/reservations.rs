@@ -240,9 +240,10 @@ impl Simulation {
                     Fault::Crash | Fault::GracefulRestart => period.is_fault_of_any(witnesses),
                     Fault::MemoryClone | Fault::MemoryRollback => holder.is_some(),
                     Fault::Dishonest(_) => holder.is_some() || period.name == COORDINATOR,
-                    // A witness takes a lost or repeated frame, which TLS rules out, for a rollback.
+                    // A witness takes a lost or repeated frame, which TLS rules out, for a rollback. Its conflict
+                    // erases the nonces of the other witnesses too.
                     Fault::UnreliableLinks => {
-                        period.is_fault_of_any(witnesses)
+                        period.name == WITNESS
                             || holder.is_some_and(|holder| holder.role == Role::Signer)
                     }
                     _ => false,
