@@ -26,4 +26,16 @@ decides the order of a backlog. Each cell is the goodput per second, by seed.
 The first form of 3 also applied without a queue. A distant tree's rate is underestimated in its slow start, so two tests of sudden loads lost calls. The last row was measured in that form.
 With the final form, all four cases of the test pass with seeds 1 to 24. No signer sends a blank failure for a Sign in the 48 fixed seeds any more, so that shape joins the rare ones, which a signer's own test shows.
 
+**It recurred** with seed 9, at 42/s. A change of tail probes was suspected, but that run had one hedge. It was the rest of cause 2: two horizons hold about 70 deliveries at
+this rate, little more than the pools, so a window overshot and 17 attempts expired. A period with fewer than 128 deliveries now doubles. Of 192 seeds:
+
+| Period with a queue | Below 45/s | Lowest |
+|---|---|---|
+| Two horizons | 6 | 40 |
+| Three | 5 | 43 |
+| Four. A distant tree's window then grows too slowly, as it does if only long queues get four. | 1 | 44 |
+| **Four below 128 deliveries** | 1 | 44 |
+
+So the test's eight seeds can still fail after an unrelated change, with a probability of about 4%.
+
 **Tests** That test, and `overload_of_a_leaf_with_large_batches_keeps_the_throughput_with_any_seed`.
