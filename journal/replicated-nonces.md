@@ -75,3 +75,4 @@ and the key is at stake. A witness must never be restored anyway, and a loss cos
 - The first version pinged each peer every 100 ms. The simulator requires an idle cluster to do nothing, so status is now pushed, and pings only accompany frames.
 - Seed 118 with `--tables`: a restored replica got a reservation request again, opened a second entry under the same attempt ID, and a fetch returned the wrong one. It now refuses.
 - Seeds 274 and 379: in a cluster's first milliseconds all three replicas refused a reservation, since none had joined. It now waits unless a peer says that it has the table.
+- At `c6eabbb3`, 150 seeds pass with tables, and 300 further ones without.
