@@ -105,3 +105,16 @@ With delayed replies, `--duration-s 10 --channel-count 20000`, and one run each.
 
 The target was a third of the held rate at most. `custody` meets it. `large` needs 28 of the 32 threads at 4,000/s and does not hold that rate, and its held rate was not searched.
 It has three times the signers, so its loss may be higher. On separate machines the added work falls on the two replicas that are otherwise idle, which was not measured.
+
+### Repeated at `c6eabbb3`
+
+On 32 threads with IFMA, one run each. The 24 faults of single processes missed no session, and the slowest took 364 ms, with 8% steal time. The 12 faults of sites missed none, with 400 ms.
+The rolling restart of `large` took 86 s and left 120,000 reservations `live`.
+
+The cost, on the machine without IFMA: `custody`, 20,000 channels, alternating runs of 60 s, none with a missed session. Cells have the slowest call's p99 in ms.
+
+| Shared at 8,200/s | Local at 12,300/s | Shared at 7,600/s | Local at 11,400/s |
+|---|---|---|---|
+| 117, 117, 85 | 430, 338, 241 | 105, 83 | 169, 100.1 |
+
+At two thirds of the rate, shared reservations had the lower p99 in every pair, which supports a cost below a third. But the held rates from runs of 10 s are too high for 60 s on both sides.
