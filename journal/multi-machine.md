@@ -279,7 +279,7 @@ Of 1,719,983 sessions, **15 were rejected as `overloaded`**, just after the lead
 signed within 2 s. Commit 832ee2c has newer admission control, and ran only seven partitions: five of the leader,
 one of a replica of every signer, and one of a coordinator from all groups. It signed all 280,370 sessions within 1,134 ms.
 
-A [lookup afterwards](../docs/testing.md#another-deployment) returned the same signature for each signed session, and no record
+A [lookup afterwards](../tests/nestsig-faults/README.md#another-deployment) returned the same signature for each signed session, and no record
 for a rejected one. The signers' captures, with 53 million partial signatures, show no reused nonce. The new coordinator
 copied 1.65 million records in 17 s. Only the [client libraries](../docs/clients.md#failover) mask a coordinator that is cut
 off from the tree.

@@ -2,6 +2,17 @@
 //!
 //! A signer's replicas, attempts and hedges ask the same question several times. Those calls share
 //! one inspection and one line of the log, which only saves work: the state is exact without it.
+//!
+//! A repeat gets another line only after a restart, a reload or with another result. A line has these fields:
+//!
+//! | Field | Meaning |
+//! |---|---|
+//! | `time`, `signer`, `tree`, `channel`, `message`, `message_id` | The request |
+//! | `decision`, `reason` | `approved` or `refused`, and the rule with its values |
+//! | `kind` | `wallet`, `local_commitment`, `remote_commitment`, `close` or `splice`. It and the following are absent unless the message matches `policy_data`. |
+//! | `txid`, `fee_sat`, `outputs` | Except for a commitment. `txid` needs a PSBT with only native segwit inputs. Each output has `destination`, `amount_sat` and `is_own`. |
+//! | `funding_outpoint`, `number`, `local_balance_msat`, `remote_balance_msat`, `outgoing_htlc_msat`, `incoming_htlc_msat`, `htlc_count` | A commitment |
+//! | `counted` | What the approval added to `wallet_sat`, `channels_sat` and `funding_sat` of `status` |
 
 use std::sync::Arc;
 use std::time::Instant;

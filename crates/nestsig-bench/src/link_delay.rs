@@ -15,6 +15,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct LinkDelayOptions {
     /// Add this round trip to every link of a local cluster: client, store, store witnesses and tree.
+    /// It is at most 1000, and above TCP. After an interrupted run, 0 removes it.
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=1000))]
     link_delay_ms: Option<u16>,
     /// Also delay the links between signers and witnesses.

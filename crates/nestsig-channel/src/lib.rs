@@ -15,6 +15,9 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! The node's `revoke_and_ack` and `channel_reestablish` always need `next_local_nonces` (TLV type 22), even without a
+//! splice.
 
 mod channel;
 mod description;

@@ -20,6 +20,27 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! # Failover
+//!
+//! A client takes up to 32 coordinators, and by default 524,288 pending calls. It spreads calls over those that are
+//! connected, reach their store and answer heartbeats, but skips one that has 256 and an eighth more of its pending
+//! calls than another. A session without a reserved nonce also goes to a second coordinator after half of its time. The
+//! first result or recorded error counts. After `overloaded` or `outcome_unknown`, a coordinator is avoided for a
+//! random time of at most 25 to 200 ms.
+//!
+//! A call that reached no coordinator is `overloaded`. While another copy of a call may still take effect, an error
+//! that no record backs becomes `outcome_unknown`. Those are the rejections, `not_found` of any call but a read, and
+//! `failed` of a reservation. A batch method runs 256 calls at a time, each with the full timeout. After 256
+//! consecutive timeouts, its remaining calls are `overloaded`.
+//!
+//! # Verification
+//!
+//! While the cluster file pins no tree, a signing request's `expected_public_key` can take the place of a pin. A reply
+//! with another key, of the wrong type or without a required field counts as `outcome_unknown`.
+//!
+//! The `funding_key` of a queried or released reservation is verified for the `tree` and `channel` in the reply, so
+//! compare those with yours. It is empty if that tree is not pinned, or was removed.
 
 mod backoff;
 mod batch;

@@ -3,6 +3,9 @@
 //! A coordinator that lacks a link cannot tell whose fault that is. Each therefore publishes a status: a
 //! version byte, its calls per second in 4 bytes, and for each replica that misses heartbeats a 4-byte tag
 //! and the number of missed ticks in 2. Entries with 0 ticks follow: its list of replica tags.
+//!
+//! A child is silent only if at least one peer reports, and all that report agree. Statuses travel over the Raft links
+//! or through a PostgreSQL table, and match replicas by their position in `addresses`.
 
 use std::time::{Duration, Instant};
 

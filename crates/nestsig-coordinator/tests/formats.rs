@@ -2,6 +2,8 @@
 //!
 //! Other signer implementations depend on the former, and stored records are kept forever. A change
 //! to a stored layout needs a new format version, never a new snapshot.
+//!
+//! A new optional field or kind of record needs no new version. The changelog then says which releases cannot read it.
 
 use std::fmt::Debug;
 use std::time::Duration;

@@ -1,4 +1,6 @@
 //! SHA-256 of many short public messages.
+//!
+//! They are hashed in vector lanes where that is faster. Secrets are hashed with the `sha2` crate instead.
 
 use std::cell::Cell;
 

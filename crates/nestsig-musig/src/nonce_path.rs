@@ -1,7 +1,15 @@
 //! The two encodings of a nonce path, and the check of a path against a participant's digest.
 //!
-//! Both encodings give the same hash inputs. `journal/link-bytes.md` explains why the compact one is
-//! as secure as the full one.
+//! Both encodings give the same hash inputs, and bind a reserved nonce alike. `journal/link-bytes.md` explains why
+//! the compact one is as secure as the full one.
+//!
+//! A parent may send either encoding to a child with the capability 2^40, and the size tells them apart. In a compact
+//! path:
+//!
+//! - Each sum below the top node is two compressed points (66 bytes). Refuse a prefix other than 2 or 3, and hash the
+//!   bytes as they are.
+//! - A level with the digests `d0, d1, ...` has `d0 XOR d1, d0 XOR d2, ...` instead. Recover them from your own digest
+//!   in the last level, and from each computed group digest in the level above.
 
 use std::borrow::{Borrow, Cow};
 use std::iter::zip;

@@ -6,6 +6,9 @@
 //! A connection with a standard cipher suite ends with its generation, unless only the system time has
 //! stepped. One that [tolerates repeated nonces](crate::gcm_siv) ends only if the kernel runs another
 //! process, or after a pause that no attempt outlasts, since that loses the reserved nonces of its attempts.
+//!
+//! A process that has another ID, or whose CPU time has restarted, has resumed from a snapshot. A signer then also
+//! erases all nonces and reseeds, and so does a witness with its chains.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{LazyLock, Mutex, PoisonError};

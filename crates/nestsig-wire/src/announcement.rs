@@ -2,6 +2,47 @@
 //!
 //! Both ends close a link on an unknown record, so neither may send one unasked. A parent therefore
 //! asks with a key in its hello that no enrollment has, as `ext-info-c` does in SSH (RFC 8308).
+//!
+//! `docs/signer-interface.md` specifies the announcement, its notation, and the capabilities that most devices need.
+//! These are the others:
+//!
+//! | Bit value | Capability | Without it |
+//! |---|---|---|
+//! | 4 | Hints | The signer computes `R` itself. A device should not announce hints. |
+//! | 2^32 | Cordoned. To change it, send another announcement with the same replica ID. | The parent may ask this replica for reserved nonces. |
+//! | 2^33 | Replica tags, in `reservation_id.rs` | The parent queries every replica to find a reserved nonce. |
+//! | 2^34 | Root points, only with hints | With a counterparty, the signer computes that point itself. |
+//! | 2^35 | Traces without fetches | A short call names the signer's parent as late. |
+//! | 2^40 | Compact paths, in `nonce_path.rs` of `nestsig-musig` | Paths are about half as long again, and the parent decompresses points for them. |
+//! | 2^41 | Sign deltas, in `sign_delta.rs` | A Sign has up to 51 bytes more. |
+//! | 2^42 | Stripes. A node without children ignores the record. | A group's replicas divide their load as if each had all of it. |
+//! | 2^44 | `FetchAndSign`, only with binding and compact paths | Its siblings' sessions wait for them, or take a second trip through the tree. |
+//! | 2^45 | Assess | The parent takes every reservation of a cordoned replica to be at risk. |
+//!
+//! They add these records of the parent:
+//!
+//! | Type | Record | Fields | Reply |
+//! |---|---|---|---|
+//! | 10 | Sign with a hint | hint (64), the fields of Sign | As for Sign |
+//! | 11 | Sign with a root point | hint (64), root point (64), the fields of Sign | As for Sign |
+//! | 21 | Stripe | index (1), a greater count (1) | None |
+//! | 22 | `FetchAndSign` | nonce (128), digest (32), label (may be empty), a record of type 4, 10 or 11 | As for Sign, or `NonceState` |
+//! | 23 | Assess | As for Query | `NonceState`. It is 3, at risk, instead of live if the child expects to lose the only copy. |
+//!
+//! The *hint* is the parent's claim of the final nonce `R`, and a false one allows a forgery. Verify `R = out.R1 + b0 *
+//! out.R2` before releasing anything, and answer a request with a wrong hint exactly as if it had none. nestsig counts
+//! those in `nestsig_wrong_hints_total`. The *root point* is the second point of the sum of both public nonces of a
+//! 2-of-2. Verify it like a hint.
+//!
+//! In a `FetchAndSign`, the Sign's nonce ID is the attempt ID of the Commit. If a Fetch would find exactly the given
+//! nonce and digest, continue as for a Sign with that nonce. Otherwise answer with the state lost or unknown, and bind
+//! nothing.
+//!
+//! A Fetch's flags matter to a group. With 1, `awaits_holders`, it waits for a silent or disconnected replica that may
+//! have the only copy. With 2, `accepts_cached`, which needs the bit 2^44, a group with an entry answers without asking
+//! its children. A group without one rebuilds it from its children, and keeps it under the Fetch's label.
+//!
+//! Between its announcement and its hello, a child may send records of type 8 with any 112 bytes, which are ignored.
 
 use bytes::{BufMut, BytesMut};
 

@@ -1,4 +1,27 @@
 //! The pages in which a child lists the reservations at and below it, so that a coordinator can cancel the ended ones.
+//!
+//! These records need the capability 2^39. `docs/signer-interface.md` defines their notation, and a label.
+//!
+//! | Sender | Type | Record | Fields |
+//! |---|---|---|---|
+//! | Parent | 16 | Reserve | header, label |
+//! | Parent | 17 | List | request ID (8), timeout in µs (4), first and last attempt ID (16 each), `omits_open_links` |
+//! | Child | 11 | Page | request ID (8), last attempt ID (16), count (4, at most 512), that many attempt IDs (16) each with its label |
+//! | Child | 12 | Relist | none |
+//!
+//! - Treat a Reserve as a Commit with `is_reserved`, and keep the opaque label for as long as the nonce counts against
+//!   the quota.
+//! - Answer a List with the labeled reservations of this parent identity whose attempt IDs are in the inclusive range,
+//!   once each and in ascending order. The Page may end before the range does, and its last attempt ID says where. The
+//!   parent then asks for the rest.
+//! - With `omits_open_links`, you may omit the reservations whose Reserve came on a link that is still open. After an
+//!   empty Page for all attempt IDs, the parent sends no such List until a Relist.
+//! - Send a Relist when another link of the same parent identity closes, if this link has had a List since your last
+//!   Relist.
+//!
+//! nestsig also sends a Relist when it drains or registers at a witness, so that its signers and groups look alike, and
+//! when it has omitted entries because of its limits on pages and waiting Lists. A group sends one when a child does,
+//! reconnects or answers late, and when a Fetch rebuilds an entry after an empty Page.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -1,4 +1,15 @@
 //! What the IDs of a reservation say about it. A node that takes them as opaque still interoperates.
+//!
+//! A signer that announces *replica tags* ends the ID of each reserved nonce with the first 4 bytes of its replica ID.
+//!
+//! A reservation's attempt ID is `"rs" || client tag (2) || nonce ID hash (8) || number (4)`. A signer that reads it
+//! gains two protections:
+//!
+//! - A Cancel whose client tag and number are 0 discards every reservation with that hash. It frees nonces that a
+//!   crashed coordinator never recorded, and does not affect later requests.
+//! - The low 15 bits of the client tag name a client, unless they are 0. It may hold at most 15 reservations for each
+//!   one that remains available, counted over all parents once its parent's guarantee is used. The top bit exempts a
+//!   request from that limit.
 
 use crate::{AttemptId, NonceId, ReplicaId};
 

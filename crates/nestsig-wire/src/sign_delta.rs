@@ -1,4 +1,16 @@
 //! The Sign record that omits the fields which it shares with the previous one in its frame.
+//!
+//! It has the type 20, and needs the capability 2^41. At the start of each frame, the previous fields are zero. A byte
+//! of flags is followed by these fields:
+//!
+//! | Field | Present if the flags have |
+//! |---|---|
+//! | request ID (8), or else its increment (1) | 1 |
+//! | tree key (33) | 2 |
+//! | lengths of the message, the policy data and the nonce path (4 each) | 4 |
+//! | hint (64) | 8 |
+//! | root point (64) | 8 and 16 |
+//! | timeout (4), attempt ID (16), nonce ID (16), selector, and the bytes of the message, the policy data and the nonce path | always |
 
 use bytes::{BufMut, Bytes, BytesMut};
 

@@ -1,4 +1,4 @@
-//! Measures a record store with 200-byte random-key records. See `docs/testing.md`.
+//! Measures a record store with 200-byte random-key records.
 
 use std::path::PathBuf;
 use std::sync::Arc;

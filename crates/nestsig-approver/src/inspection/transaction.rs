@@ -1,4 +1,4 @@
-//! The facts that a key path sighash commits to. `docs/clients.md` defines the two formats.
+//! The facts that a key path sighash commits to. `docs/policy.md` defines the two formats.
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::consensus::{self, Decodable};

@@ -3,6 +3,10 @@
 //! A call uses another round's evidence only if that concerns the child rather than the request, and
 //! either still holds or has held for most of the call's time. Evidence lags by a round trip, so it counts
 //! only if a child that had returned before the call would have been noticed.
+//!
+//! Evidence about the child is a timeout, invalid data, or the failure of a probe. A silence that has ended counts only
+//! if it lasted for the child's heartbeat timeout within the call. The silence of the signer that holds a reserved
+//! nonce is a verdict even if another replica works, once a fetch has shown that none can replace it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

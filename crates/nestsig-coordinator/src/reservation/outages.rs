@@ -2,6 +2,8 @@
 //!
 //! A session waits for a silent holder, since most return soon. One that has been silent for longer than a session can wait
 //! is unlikely to, so that session fails after a short fetch.
+//!
+//! That takes 2 s of waiting, or the session's timeout if that is longer.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

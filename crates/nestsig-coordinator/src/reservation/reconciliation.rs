@@ -6,6 +6,13 @@
 //!
 //! The absence of a record proves nothing, since a coordinator may still insert it. After a grace period the pass
 //! therefore inserts the record of an ID that was released before it was reserved, and the store orders the two.
+//!
+//! A pass starts when a link opens or closes anywhere in the tree. It closes an unrecorded ID after 10 to 20 minutes of
+//! a running coordinator, and a later repeat of that reservation is a `conflict`.
+//! `nestsig_reconciled_reservations_total` counts what passes have freed.
+//!
+//! No pass frees a nonce at or below a node without lists, or one that was reserved under another audit key or store
+//! name. If its holder was unreachable when it ended, the client must release the ID again.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::RangeInclusive;

@@ -1,4 +1,7 @@
 //! The slots that tasks hold in the windows of the children and of the coordinator's own stages.
+//!
+//! Each top-level child has a window for signing and one for reserving. The coordinator has one for its arithmetic and
+//! one for its writes.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;

@@ -4,6 +4,9 @@
 //! `k + r + offset`. That blinds the digits and the coordinates. The additions are incomplete: for
 //! a random `k`, two operands are equal or opposite with probability below 2^-240. Such a lane ends
 //! with `z = 0`, and is computed again by libsecp256k1.
+//!
+//! Each lookup loads all 64 entries of its window. On x86-64, every selection by a secret is inline assembly, which no
+//! optimizer can turn into a branch or a masked load.
 
 use std::any::Any;
 use std::array::from_fn;

@@ -2,6 +2,8 @@
 //!
 //! As read-only data of the executable, the tables cost no start-up time, and all processes on a
 //! machine share one copy in memory and in the caches.
+//!
+//! The table for public `k*G` takes 1.5 MiB.
 
 #![allow(unsafe_code)]
 

@@ -4,6 +4,11 @@
 //! therefore has only as many [`Stripe`]s as its load needs, one for each of its first replicas. A group's replica that serves a
 //! stripe uses the same part of each child's replicas, for pooled and reserved nonces alike, so a batch does not split again.
 //! What a slow replica [sheds](Shedding) goes to its siblings. See `journal/replica-choice.md`.
+//!
+//! With one stripe, every parent uses the first replica in `addresses` that is not far more distant than another. That
+//! replica also issues all reservations, unless it is cordoned, misses a heartbeat, has recently failed to reserve one,
+//! or cannot share them while another can. After a timeout it must also be healthy again. Pools hand out their newest
+//! nonces first, so a change of the shares takes effect in a few round trips.
 
 use std::iter::zip;
 use std::time::{Duration, Instant};

@@ -1,7 +1,15 @@
 //! Turns a missing, failed or invalid reply into a fault, and decides whether that is a verdict.
 //!
 //! A timeout is a verdict only if the child was silent, apart from its corrupt replicas, or said that it had
-//! answered. Nothing here judges a child by its latency. See `docs/architecture.md`.
+//! answered. Nothing here judges a child by its latency.
+//!
+//! 1. Each quiet replica that owes a reply gets heartbeats. A closed link misses them too, and gets a new SYN at every
+//!    tick while a request needs it.
+//! 2. At half of a request's time, the parent asks whether the child has answered. If so, and the reply is missing, the
+//!    child has *dropped* it.
+//! 3. At the deadline, the timeout is a verdict if the child dropped the reply or is silent, and each other replica is
+//!    silent or has just sent invalid data. A group's verdict does not count if another replica of that group has
+//!    signed a later request.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};

@@ -5,6 +5,11 @@
 //! an address at which it could be. Each replica without replica tags may be the issuer.
 //!
 //! The replicas of a replicated child share their reservations, and one of them may lag. Then all must answer so.
+//!
+//! A replica's installation is its machine, boot, network namespace, host name, `listen` address and configuration
+//! path. After a reboot or in a new container, the issuer's reservations are therefore unknown until the child's other
+//! replicas have answered, and every running coordinator has seen the change. If only a stopped coordinator had the
+//! holder's address, the others answer unknown until they restart.
 
 use std::collections::VecDeque;
 use std::time::Instant;

@@ -5,6 +5,9 @@
 //! the reply, still loses the nonce.
 //!
 //! [`Capabilities::BINDING`]: nestsig_wire::Capabilities::BINDING
+//!
+//! If such a child is top-level and has signed for a call without a result, only this coordinator has the reply. A
+//! repeat or a query at another one loses the nonce.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -1,4 +1,11 @@
 //! Divides a node's nonce capacity among its parents.
+//!
+//! An equal part of one eighth of each quota is guaranteed to each parent, and the rest is shared. A parent's reserved
+//! part is divided evenly among its trees. Beyond a quota, refills wait and other requests get `quota_exceeded`.
+//!
+//! A reserved nonce takes about 290 bytes at a signer, of which 32 are locked, and about 1 KB at a group with two or
+//! three children. A table of bindings has 2^23 slots per replica, and its entries count against the quota at all
+//! three.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

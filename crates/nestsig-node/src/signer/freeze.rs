@@ -4,6 +4,8 @@
 //! that finds a freeze there is frozen too, and passes that on to its other witnesses. One that finds later settings
 //! is *outdated*, which stops only that replica. Both last until the owner's `unfreeze`, which lifts exactly what this
 //! process has seen. The witnesses enforce both, so nothing here must win a race with a signature.
+//!
+//! The version counts the changes of the policy, enrollments, parents, CAs, revoked keys and witnesses.
 
 use std::collections::BTreeSet;
 

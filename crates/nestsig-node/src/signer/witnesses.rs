@@ -4,6 +4,21 @@
 //! is late, the first other one to answer a probe takes over. The previous incarnation keeps its
 //! reserved nonces and its chain, so it signs again when its witness answers, and that answer also
 //! reveals a rollback. See `journal/witness-failover.md`.
+//!
+//! If no witness answers, the signer withdraws its pooled nonces and issues no more. Heads are also compared whenever a
+//! link opens, so a rollback is reported even after a failover, unless nothing was signed since the snapshot or that
+//! witness has restarted.
+//!
+//! | `cause` in `nestsig_signer_nonce_erasures_total` | Event | Nonces erased |
+//! |---|---|---|
+//! | `failover` | Another witness took over. | The pooled ones |
+//! | `unknown_incarnation` | The witness restarted. | All of its incarnation |
+//! | `local_witness` | The witness now runs on the signer's host. | All of its incarnation |
+//! | `witness_removed` | A reload removed or renamed the witness. A new address erases nothing. | All of its incarnation |
+//! | `restore` | The signer has resumed as another process. | All |
+//! | `conflict` | The signer was rolled back or cloned. | All |
+//!
+//! `nestsig_signer_lost_reservations_total` counts the reservations among them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -1,6 +1,9 @@
 //! What a witness keeps on its disk for each signer name: the freeze, and the version of each replica's settings.
 //!
 //! A record releases no signature, so an old or copied one lets no nonce sign twice.
+//!
+//! The records are in a file beside the witness's configuration, with the extension `signers`, without which it does
+//! not start. To make room for further replicas, remove old ones from it while the witness is stopped.
 
 use std::collections::BTreeMap;
 

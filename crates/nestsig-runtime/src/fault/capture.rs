@@ -2,6 +2,8 @@
 //!
 //! The file starts with `nestsig-capture-1\n`. Each entry is a [`CaptureKind`] (1 byte), the Unix
 //! time in microseconds (8), the link ID (8), a length (4) and that many bytes, all big-endian.
+//!
+//! A node writes it only if `NESTSIG_CAPTURE_DIR` names a directory.
 
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read, Write};

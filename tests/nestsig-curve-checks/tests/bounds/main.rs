@@ -1,5 +1,8 @@
 //! Proves, for all inputs, that the shipped field and scalar routines lose no carry: each result is
 //! congruent to its specification, and has limbs within the bounds that the routines assume.
+//!
+//! It covers the three fields, the scalar arithmetic and the GLV decomposition. Planted carry bugs must make it fail.
+//! It trusts its model of each instruction, which the differential tests exercise.
 
 mod expressions;
 mod integer;

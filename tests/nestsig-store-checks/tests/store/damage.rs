@@ -1,4 +1,6 @@
 //! Every damage to a file of a small store either stops start-up or loses nothing.
+//!
+//! `cargo test -p nestsig-store-checks --test store damage -- --include-ignored` tries every truncation and bit flip.
 
 use std::fs;
 use std::path::Path;

@@ -6,6 +6,12 @@
 //! Evidence about a replica's own process, such as a closed link or a missed heartbeat, moves a request at once.
 //! Lateness and failures may have their cause further down, so [`HedgeControl`] limits those hedges.
 //! If no replica signs, the round fails with the holder's fault, and only a [fetch](super::fetch) finds a loss.
+//!
+//! | The holder | A substitute is asked |
+//! |---|---|
+//! | Has restarted, is disconnected, silent or quarantined, or keeps losing to substitutes | First |
+//! | Has missed a heartbeat | As well |
+//! | Has signed later requests, has signed nothing for too long, or fails retryably | As a hedge |
 
 use std::time::{Duration, Instant};
 

@@ -42,8 +42,32 @@ pub(crate) enum Command {
     #[command(subcommand)]
     Nonce(nonce::Command),
     /// Show the health and latency of each node.
+    ///
+    /// A node has the worst values that any replica of its parent sees. It is `degraded` if it lacks a replica, and
+    /// `down` without any. Levels below the top come from the metrics URLs in the cluster file's `processes`.
     Status(status::Arguments),
     /// Send open-loop load, verify every signature, and report latency and cost.
+    ///
+    /// Arrivals are Poisson, and latency counts from the intended send time. libsecp256k1 verifies the signatures
+    /// after the run, and until then a session takes about 160 bytes. The exit status is 1 if one is invalid.
+    ///
+    /// With `--json`, `sent` is the sum of `signed`, `failed`, `rejected`, `unknown` and `invalid`, and `late`
+    /// counts the signed sessions that exceeded their timeout. In `p50_ms`, `p90_ms`, `p99_ms`, `p999_ms` and
+    /// `max_ms`, a session that was not signed in time counts as the largest double. `signed_latency` covers only
+    /// the signed ones, and `seconds` repeats all this for each second from `start_unix_ms`. `errors` has each
+    /// code's count and first instance, and `failed_reservations` counts the nonces that could not be reserved.
+    /// `attempts_per_session` leaves out rejected sessions.
+    ///
+    /// `cpu_ms_per_session` and `roles` cover the local `processes` of the cluster file. `peer_cpu_ms_per_session`
+    /// and `loaded_peer_cpu_ms_per_session` time a flat libsecp256k1 MuSig2 session on the idle and the loaded
+    /// machine, and `peer_cpu_ratio` divides the first by `cpu_ms_per_session`.
+    ///
+    /// A line of `--history` has `session_id`, `tree`, `channel`, `message`, `start_ms`, `latency_ms`, `outcome`,
+    /// and the result's fields or `error_code` and `culprits`.
+    ///
+    /// SIGINT, SIGTERM or SIGHUP ends a run early: it releases its reservations, reports what it sent, and exits
+    /// with 1. A run with reservations first names a file in `TMPDIR` with their IDs. If that file remains, run
+    /// `xargs nestsig nonce release < FILE`. The IDs that the run did not reach answer `not_found`.
     Bench(bench::Arguments),
 }
 

@@ -42,6 +42,9 @@ pub(crate) enum Command {
     /// Discard reserved nonces.
     Release(Arguments),
     /// Wait until one of the reservations is lost, and print the lost ones. Fails once all are consumed or released.
+    ///
+    /// After the first loss it queries every ID once more. It warns about the reservations that are at risk,
+    /// that are unknown, or that ended over a retention period ago.
     Watch {
         #[command(flatten)]
         arguments: Arguments,

@@ -23,6 +23,14 @@ use super::{CommonArguments, print_line};
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Sign every input of a PSBT that a tree can spend by its Taproot key path, alone or in a 2-of-2 musig().
+    ///
+    /// An input is the tree's if it has the tree key, or the key of the channel at the end of a derivation path.
+    /// Each input that has such a key in a form that cannot be signed, such as a script path, is named. After a
+    /// rate limit or an overload, the command continues in smaller rounds, until five in a row sign nothing.
+    ///
+    /// It prints the PSBT in base64 and in the same version, and nothing if a session fails or no input is the
+    /// tree's. `--json` prints `psbt`, `signed_inputs` (`index`, `channel`, `session_id`), `incomplete_inputs`
+    /// (`index`, `channel`, `nonce_id`), and `transaction` once every input is final.
     Sign(Arguments),
 }
 

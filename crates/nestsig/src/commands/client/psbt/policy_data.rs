@@ -1,4 +1,4 @@
-//! What a signer's approver gets to see of a transaction. `docs/clients.md` defines the formats.
+//! What a signer's approver gets to see of a transaction. `docs/policy.md` defines the formats.
 
 use std::sync::Once;
 

@@ -1,6 +1,16 @@
 //! The tree as one participant of a 2-of-2 `musig()` (BIP-373), under a channel's funding key.
 //!
 //! The PSBT is the only state between the rounds. See `journal/psbt-musig.md`.
+//!
+//! | The input has | `psbt sign` adds |
+//! |---|---|
+//! | No nonce | A reserved nonce, and its ID in a proprietary field |
+//! | Only the other nonce | A nonce and a partial signature |
+//! | Both nonces | A partial signature. A repeat returns the same one. |
+//! | Both partial signatures, now or before | The signature |
+//!
+//! `--replace-nonces` also removes the other nonce if that has signed. Unsupported are more than two participants,
+//! `XPUB/i` as a participant, `musig()/i`, and `musig()` in a script or in `rawtr()`.
 
 pub(super) mod fields;
 mod key_path;
