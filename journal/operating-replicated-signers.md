@@ -51,7 +51,7 @@ the table only if no sibling has it. Two tests in the simulator reproduce this w
 
 Now a replica refuses while a peer reports the table. If none does, it dials them at once, and each request waits 500 ms for one. That delays reservations only after two failures,
 or while an owner adds `[replication]`. A shorter wait that starts with the first request would be cheaper then, but needs a second timeout to end the local mode.
-One case remains: a coordinator that is cut off with its site gets a local nonce for a call in progress, and records it if the site returns before that call's deadline.
+A coordinator that was cut off with its site [recorded such a nonce](bugs/reservations/cut-off-coordinator-records-local-nonce.md) when the site returned.
 
 ## One partial signature per public nonce
 

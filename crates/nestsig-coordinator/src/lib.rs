@@ -335,6 +335,10 @@ impl Coordinator {
         self.tasks.cancel_followers(connection_id);
     }
 
+    fn can_record(&self) -> bool {
+        self.is_store_ready && self.detector.is_ready()
+    }
+
     fn check_availability(&self) -> Result<(), CallError> {
         let message = if self.is_draining {
             "the coordinator is shutting down".into()
@@ -672,7 +676,8 @@ impl Coordinator {
             |this, now, (id, item), result| {
                 let window = &mut this.dispatcher.rounds.slots[Stage::Arithmetic];
                 window.record_deliveries(now, 1, Duration::ZERO);
-                this.deliver_event(now, id, TaskEvent::Committed(Box::new((item, result))))
+                let (result, is_store_ready) = (Box::new((item, result)), this.can_record());
+                this.deliver_event(now, id, TaskEvent::Committed { result, is_store_ready })
             },
         );
         let audit_key = dispatcher.audit_key.clone();
@@ -784,8 +789,7 @@ impl StateMachine for Coordinator {
     fn is_ready(&self) -> bool {
         self.connectivity == Connectivity::Sufficient
             && self.has_started_up
-            && self.is_store_ready
-            && self.detector.is_ready()
+            && self.can_record()
             && !self.is_draining
     }
 

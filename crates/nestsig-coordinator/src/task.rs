@@ -73,7 +73,10 @@ pub(crate) enum Event {
     Verified(Box<SessionOutcome>),
     /// The attempt with pooled nonces and this number has failed, or a reservation's round with 0.
     Failed(usize, Box<Evidence>),
-    Committed(Box<(Commitment, Option<Reservation>)>),
+    Committed {
+        result: Box<(Commitment, Option<Reservation>)>,
+        is_store_ready: bool,
+    },
     /// The worst state of a reserved nonce's parts.
     Queried(NonceState),
     Fetched(FetchResult),

@@ -24,6 +24,7 @@ Reserved nonces, their quotas and their release.
 - [Clients with equal tags shared one limit](clients-with-equal-tags-share-limit.md)
 - [A clone of a holder counted as its restart](cloned-replica-loses-reservations.md)
 - [A session destroyed a nonce that could not sign yet](closed-group-link-consumes-reservations.md)
+- [A coordinator that is cut off with its site records a nonce that one replica holds](cut-off-coordinator-records-local-nonce.md)
 - [A group's replica that is cut off from a child fails its reserved sessions](cut-off-group-fails-reserved-sessions.md)
 - [A group that lacks its part hides the fault of a signer below it](dead-group-replica-hides-signer-fault.md)
 - [Sessions for a dead replica's nonces block those of its sibling](dead-replica-blocks-reservations-of-sibling.md)

@@ -2,6 +2,9 @@
 //!
 //! A reservation and its use are two write-once records, so any coordinator can continue after a
 //! failover. The signers, not these records, are what prevents a second signature.
+//!
+//! A coordinator without its store may be cut off together with one replica of a signer, which then issues a nonce that
+//! its siblings lack. Such a round is therefore cancelled, and repeated once a read has shown that the store is back.
 
 pub(crate) mod commitment;
 pub(crate) mod consumption;
@@ -42,6 +45,8 @@ enum State {
     Reading,
     /// It waits for a slot, a round or the next retry.
     Committing,
+    /// It has cancelled a round at this time, and reads until the store is back.
+    AwaitingStore(Instant),
     /// It writes past the call's deadline, because only the store's answer tells whether the
     /// signers must keep the nonce or discard it.
     Recording(AttemptId, Reservation, RetriedInsertion),
@@ -60,6 +65,8 @@ pub(crate) struct Reserving {
     /// When the first of them started.
     first_round_at: Option<Instant>,
     store_delay: StoreDelay,
+    /// It waits only once, since a slow store can answer without ever being ready.
+    has_awaited_store: bool,
 }
 
 impl Task for Reserving {
@@ -105,16 +112,26 @@ impl Task for Reserving {
             (State::Repeating(repeat), Event::Stored(reply)) => {
                 return repeat.handle_reply(&self.nonce_id, reply, commands);
             }
-            (State::Failing(_) | State::Repeating(_), _) => {}
-            (_, Event::Committed(committed)) => match *committed {
-                (commitment, Some(reservation)) => {
+            (&mut State::AwaitingStore(started_at), Event::Stored(reply)) => {
+                if let Some(record) = reply.decode_read()? {
+                    return self.match_record(&record, commands);
+                }
+                self.store_delay.0 += now - started_at;
+                self.acquire_slot(commands)
+            }
+            (State::AwaitingStore(_) | State::Failing(_) | State::Repeating(_), _) => {}
+            (_, Event::Committed { result, is_store_ready }) => match *result {
+                (commitment, Some(reservation)) if is_store_ready || self.has_awaited_store => {
                     self.record_commitment(commitment, reservation, commands)
                 }
-                (commitment, None) => {
+                (commitment, reservation) => {
                     commands.push(
                         TreeCommand::Cancel(Some(commitment.tree), commitment.attempt_id).into(),
                     );
-                    self.retry_round(now, true, commands);
+                    match reservation {
+                        Some(_) => self.await_store(now, commands),
+                        None => self.retry_round(now, true, commands),
+                    }
                 }
             },
             (_, Event::Failed(_, evidence)) => {
@@ -159,6 +176,7 @@ impl Reserving {
             failed_rounds: FailedRounds::default(),
             first_round_at: None,
             store_delay: StoreDelay::default(),
+            has_awaited_store: false,
         }
     }
 
@@ -179,6 +197,12 @@ impl Reserving {
 
     fn report_result(&self, result: ReservationResult, commands: &mut Commands) {
         commands.push(TreeCommand::FinishReserving(self.create_demand(), result).into());
+    }
+
+    fn await_store(&mut self, now: Instant, commands: &mut Commands) {
+        self.report_result(ReservationResult::Reserved, commands);
+        commands.push(StoreRequest::read_record::<ReservationRecord>(&self.nonce_id).into());
+        (self.state, self.has_awaited_store) = (State::AwaitingStore(now), true);
     }
 
     fn acquire_slot(&mut self, commands: &mut Commands) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestsig_records::call::{Answer, Call, ErrorCode, ReservationState};
-use nestsig_sim::{Fault, Options, Simulation, WITNESS, run_seeds};
+use nestsig_sim::{Fault, Options, Simulation, StoreFault, WITNESS, run_seeds};
 
 use crate::reservations::{create_reservation_call, create_reserved_session, query_state};
 use crate::support::*;
@@ -165,6 +165,29 @@ fn returning_replica_waits_for_its_peers_before_it_issues_a_local_reservation() 
     (1..3).for_each(|replica| simulation.inject_fault(SIGNER, replica, Fault::Partition));
     simulation.run_for(7 * SETTLING_DURATION);
     reserve_during_outage_of_siblings(simulation, Duration::from_millis(100));
+}
+
+#[test]
+fn coordinator_that_is_cut_off_with_one_replica_records_no_local_reservation() {
+    let simulation = &mut start_cluster();
+    (1..3).for_each(|replica| simulation.inject_fault(SIGNER, replica, Fault::Partition));
+    simulation.run_for(7 * SETTLING_DURATION);
+    simulation.set_store_fault(Some(StoreFault::Outage));
+    let index = simulation.submit_to_replica(0, create_reservation_call("n"));
+    simulation.run_for(SETTLING_DURATION / 4);
+    simulation.set_store_ready(0, false);
+    simulation.run_for(SETTLING_DURATION / 2);
+
+    (1..3).for_each(|replica| simulation.clear_faults(SIGNER, replica));
+    simulation.set_store_fault(None);
+    simulation.set_store_ready(0, true);
+    let result = simulation.wait_for_result(index);
+    assert!(result.is_ok(), "{result:?}");
+    simulation.run_for(2 * SETTLING_DURATION);
+    simulation.inject_fault(SIGNER, 0, Fault::Crash);
+    simulation.clear_faults(SIGNER, 0);
+    simulation.run_for(SETTLING_DURATION);
+    assert_eq!(query_state(simulation, 0, "n"), ReservationState::Live);
 }
 
 #[test]
