@@ -11,7 +11,7 @@ All runs used debug builds on a machine with a load average of 70 to 90, so they
 | After that rejoin, a resumed member can make the witnesses refuse an idle store. | The same script | Open, with an expected failure |
 | The approver trusted a txid that a `scriptSig` can change. | Reading | [Fixed](bugs/clients/approver-trusts-malleable-txid.md) |
 | One parent could block another's cancellation. | Reading | [Fixed](bugs/reservations/parent-blocks-cancellation.md) |
-| One rollback of a witness that is one replica's first and another's second lost 20 of 20 reservations, after a failover to it. | Reading, then a script | Kept, since that conflict is the only evidence of a replica that was restored with its first witness. The manual had promised no loss, and is corrected. |
+| One rollback of a witness that is one replica's first and another's second lost 20 of 20 reservations, after a failover to it. | Reading, then a script | [Fixed](bugs/reservations/table-needs-its-witnesses.md) by refusing that layout |
 | No replica rejoins during a freeze, so two restarts lost 10 of 10 reservations. `/ready` named a wrong cause. | Reading, then a script | The text is fixed, and the manual has the limit. |
 
 No random run found any of them. Each needs a commit, an input or a request that the workloads do not generate.

@@ -68,7 +68,7 @@ all three replicas, so one older snapshot outranks the other two and loses the t
 
 A conflict at *any* of a replica's witnesses drops its table. A second model reader showed the price: one rolled-back witness that two replicas have used loses 20 of 20 reservations.
 Sparing the table would be safe within the assumptions. But a replica cannot tell that from its own restore together with its first witness, where the conflict is the only evidence
-and the key is at stake. A witness must never be restored anyway, and a loss costs reconnections, so the table is dropped.
+and the key is at stake. So the table is dropped, and replicas have [no common witness](bugs/reservations/table-needs-its-witnesses.md).
 
 ## What the simulator found
 

@@ -110,11 +110,14 @@ impl ReplicaComparison {
             }
             let files = format!("{} and {}", other_path.display(), path.display());
             ensure!(own.index != other.index, "{files}: both have replication.index {}", own.index);
-            ensure!(
-                config.witnesses[0].pin != other_config.witnesses[0].pin,
-                "{files}: expected different first witnesses, got the pin {} in both",
-                config.witnesses[0].pin
-            );
+            for witness in &config.witnesses {
+                ensure!(
+                    other_config.witnesses.iter().all(|other| other.pin != witness.pin),
+                    "{files}: both have the witness pin {}; {}",
+                    witness.pin,
+                    ReplicationConfig::SHARED_WITNESS_ERROR
+                );
+            }
             ensure!(
                 own.replicas == other.replicas,
                 "{files}: expected the same replication.replicas, in the same order"

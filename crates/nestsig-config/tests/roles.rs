@@ -75,6 +75,9 @@ fn signer_errors_name_their_cause() {
 
 #[test]
 fn replication_errors_name_their_cause() {
+    const SIBLING_WITNESS: &str =
+        "[[witnesses]]\nname = 'alice-witness-2'\naddress = 'w.example.com:7100'
+pin = '0000000000000000000000000000000000000000000000000000000000000002'\n[replication]";
     let block = MANUAL.split_once("### Replication").and_then(|(_, text)| text.split("```").nth(1));
     let example = read_example("Signer") + block.unwrap().strip_prefix("toml").unwrap();
     let replication = load_text(&example, SignerConfig::load).unwrap().replication.unwrap();
@@ -89,6 +92,7 @@ fn replication_errors_name_their_cause() {
         ("alice-3.example", "alice-2.example", "`alice-2.example.com:7101` appears twice"),
         ("alice-3.example.com:7101", "witness.example.com:7100", "7100` appears twice"),
         ("alice-3.example.com", "127.0.0.1", "127.0.0.1:7101 as another replica"),
+        ("[replication]", SIBLING_WITNESS, "`alice-witness-2` also serves the replica at alice-2"),
     ] {
         let text = example.replacen(original, replacement, 1);
         let actual = load_text(&text, SignerConfig::load).expect_err(expected).to_string();

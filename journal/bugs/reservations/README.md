@@ -96,6 +96,7 @@ Reserved nonces, their quotas and their release.
 - [A store error dropped a finished signature](store-error-discards-finished-signature.md)
 - [An outage of the store lost a live reservation](store-outage-loses-reservations.md)
 - [Replicas that exchanged their addresses lost their reservations](swapped-replicas-lose-reservations.md)
+- [A witness's rollback, or restarts during a freeze, lose the table of bindings](table-needs-its-witnesses.md)
 - [The table of bindings trusted foreign chains and keys, and old members outranked new ones](table-trusted-foreign-chains-and-keys.md)
 - [A nonce that was never recorded keeps its quota](unrecorded-nonce-keeps-quota.md)
 - [Used guarantees reduced the quota](used-guarantee-reduces-quota.md)

@@ -74,8 +74,8 @@ def test_restored_replica_takes_wrong_index() -> None:
         cluster.kill_process(first)
         reservations.check_signing(20, "with the restored replica")
 
-        replace_text(
-            path, witness["pin"], read_config(get_config_path(second))["witnesses"][0]["pin"]
-        )
-        status, output = run_command("config", "check", get_config_path(second), path)
-        check_promise(status and "expected different first witnesses" in output, output)
+        text = path.read_text()
+        for other in read_config(get_config_path(second))["witnesses"]:
+            path.write_text(text.replace(witness["pin"], other["pin"]))
+            status, output = run_command("config", "check", get_config_path(second), path)
+            check_promise(status and "expected no common witness" in output, output)

@@ -266,6 +266,15 @@ impl<'a> Generator<'a> {
         if !signer.allow_counterparty || signer.replicas.len() != ReplicationConfig::REPLICA_COUNT {
             return Ok(None);
         }
+        let own_witnesses = &signer.replicas[instance.replica_index].witnesses;
+        let earlier_replicas = &signer.replicas[..instance.replica_index];
+        for witness in earlier_replicas.iter().flat_map(|replica| &replica.witnesses) {
+            ensure!(
+                !own_witnesses.contains(witness),
+                "witnesses: two replicas have `{witness}`; {}",
+                ReplicationConfig::SHARED_WITNESS_ERROR
+            );
+        }
         let addresses = self.list_addresses(&instance.name, 0)?;
         let replicas = signer.replicas.iter().zip(addresses).map(|(replica, address)| {
             let witness =

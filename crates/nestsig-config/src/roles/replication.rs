@@ -10,7 +10,7 @@ use crate::{Address, Name, SignerConfig};
 
 /// The three replicas of a signer that share their reservations.
 ///
-/// All three have the same `replicas`, so each can verify alone that it shares no witness with another.
+/// All three have the same `replicas`, so each can verify alone that it does not use another's first witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicationConfig {
@@ -33,6 +33,9 @@ pub struct ReplicaPeer {
 impl ReplicationConfig {
     /// The number of replicas that share a table.
     pub const REPLICA_COUNT: usize = 3;
+    /// Ends the error for a witness of two replicas. A conflict at any witness makes a replica drop its table.
+    pub const SHARED_WITNESS_ERROR: &str =
+        "expected no common witness, since its rollback would lose the shared reservations";
 
     /// Returns the table for the one of `replicas` whose first witness is `first_witness`.
     pub fn for_witness(replicas: Vec<ReplicaPeer>, first_witness: &Name) -> Option<Self> {
@@ -69,7 +72,12 @@ impl ReplicationConfig {
             actual == expected,
             "witnesses: expected `{expected}` first, the witness of replication.index {index}, got `{actual}`"
         );
-        for ReplicaPeer { address, .. } in self.iter_peers() {
+        for ReplicaPeer { address, witness } in self.iter_peers() {
+            ensure!(
+                signer.witnesses.iter().all(|own| own.name != *witness),
+                "witnesses: `{witness}` also serves the replica at {address}; {}",
+                Self::SHARED_WITNESS_ERROR
+            );
             ensure!(
                 !reaches_socket(address, signer.listen),
                 "replication.index: {index} lists {address} as another replica, but that is this one's `listen`"

@@ -205,13 +205,16 @@ async fn added_replica_and_restored_signer_follow_the_manifest() {
     ceremony.run_script("bob", &format!("kill -KILL $(cat {signer}/process.pid)"));
     wait_until_signing(&client, "custody").await;
 
-    // A third replica adds [replication] to the others, for which they need different first witnesses.
+    // A third replica adds [replication] to the others, for which they must have no common witness.
     let third_replica = replica.replace("bob", "bob-3").replace("witness-3", "witness-1");
     ceremony.edit_manifest(replica, &format!("{replica}, {third_replica}"));
-    ceremony.run_script("bob", "cp ../public/ceremony.toml .");
-    ceremony.assert_refused("bob", "", "`witness-3` appears twice");
     let second_replica = "bob-2.example.com\", witnesses = [\"witness-";
     ceremony.edit_manifest(&format!("{second_replica}3"), &format!("{second_replica}2"));
+    ceremony.run_script("bob", "cp ../public/ceremony.toml .");
+    ceremony.assert_refused("bob", "", "two replicas have `witness-4`");
+    for name in ["witness-1", "witness-2"] {
+        ceremony.edit_manifest(&format!("[\"{name}\", \"witness-4\"]"), &format!("[\"{name}\"]"));
+    }
     let output = ceremony.run_steps(0..4);
     assert!(output.contains(&format!("Restart the process of {signer}")), "{output}");
     assert!(output.contains(&format!("{signer}/config.toml: set replication\n")), "{output}");

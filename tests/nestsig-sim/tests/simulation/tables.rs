@@ -120,6 +120,26 @@ fn restart_of_two_replicas_loses_reservations_and_forms_a_new_table() {
     simulation.check_quiescence();
 }
 
+/// See `journal/bugs/reservations/table-needs-its-witnesses.md`.
+#[test]
+#[should_panic(expected = "after two restarts during a freeze")]
+fn successive_restarts_during_a_freeze_lose_no_reservation() {
+    let simulation = &mut start_cluster();
+    create_reserved_session(simulation, "n");
+    (0..3).for_each(|replica| simulation.set_signer_frozen(SIGNER, replica, true));
+    simulation.run_for(SETTLING_DURATION);
+    for replica in 0..2 {
+        simulation.inject_fault(SIGNER, replica, Fault::Crash);
+        simulation.clear_faults(SIGNER, replica);
+        simulation.run_for(4 * SETTLING_DURATION);
+    }
+    (0..3).for_each(|replica| simulation.set_signer_frozen(SIGNER, replica, false));
+    simulation.run_for(4 * SETTLING_DURATION);
+    create_reserved_session(simulation, "after-the-freeze");
+    let state = query_state(simulation, 0, "n");
+    assert_eq!(state, ReservationState::Live, "after two restarts during a freeze");
+}
+
 #[test]
 fn last_replica_issues_local_reservations_and_keeps_shared_ones_for_a_returning_peer() {
     let simulation = &mut start_cluster();

@@ -87,11 +87,13 @@ impl ConfigBuilder<'_> {
     fn build_signer(&self) -> SignerConfig {
         let Self { node, plan, membership, options } = self;
         let assignments = assign_witnesses(plan, &node.name, options);
-        let witnesses = assignments[node.replica].map(|index| membership.witnesses[index].clone());
+        let witnesses =
+            assignments[node.replica].iter().map(|index| membership.witnesses[*index].clone());
+        let witnesses = Vec::from_iter(witnesses);
         let replicas = plan.get_replicas(&node.name).zip(&assignments);
-        let replicas = replicas.map(|(replica, [witness_index, _])| ReplicaPeer {
+        let replicas = replicas.map(|(replica, witness_indexes)| ReplicaPeer {
             address: replica.endpoints[MAIN_ENDPOINT].address.clone(),
-            witness: membership.witnesses[*witness_index].name.clone(),
+            witness: membership.witnesses[witness_indexes[0]].name.clone(),
         });
         let replicas = replicas.take(ReplicationConfig::REPLICA_COUNT).collect();
         let (replication, reserved) = match node.replica {

@@ -1,4 +1,6 @@
-//! How many witnesses the signers of a test cluster share, and which two each replica gets.
+//! How many witnesses the signers of a test cluster share, and which ones each replica gets.
+
+use std::iter::zip;
 
 use anyhow::{Result, ensure};
 use nestsig_config::{Name, ReplicationConfig};
@@ -24,18 +26,18 @@ pub(super) fn count_witnesses(signer_count: usize, options: &ClusterOptions) -> 
     Ok(count)
 }
 
-/// Returns two indexes in [`Plan::iter_signer_witnesses`] for each replica of the signer `name`.
+/// Returns up to two indexes in [`Plan::iter_signer_witnesses`] for each replica of the signer `name`.
 pub(super) fn assign_witnesses(
     plan: &Plan,
     name: &Name,
     options: &ClusterOptions,
-) -> Vec<[usize; 2]> {
+) -> Vec<Vec<usize>> {
     let witnesses = Vec::from_iter(plan.iter_signer_witnesses());
     let replicas = Vec::from_iter(plan.get_replicas(name));
     // Consecutive processes, and so the replicas of one signer, get disjoint pairs of witnesses.
     // The failure of a shared one would stall all replicas until their failover.
     let mut assignments = Vec::from_iter(replicas.iter().map(|replica| {
-        [0, 1].map(|offset| (2 * replica.process_index + offset) % witnesses.len())
+        [0, 1].map(|offset| (2 * replica.process_index + offset) % witnesses.len()).to_vec()
     }));
     if options.can_share_reservations() {
         assign_table_witnesses(plan, &replicas[..SITE_COUNT], &witnesses, &mut assignments);
@@ -43,30 +45,36 @@ pub(super) fn assign_witnesses(
     assignments
 }
 
-/// The table survives the loss of one replica's process and first witness, but not of two replicas'. So a host
+/// The table survives the loss of one replica's process and witnesses, but not of two replicas'. So a witness or host
 /// serves at most one of the `replicas`, and so does a site if the hosts alternate between three.
 fn assign_table_witnesses(
     plan: &Plan,
     replicas: &[&Node],
     witnesses: &[&Node],
-    assignments: &mut [[usize; 2]],
+    assignments: &mut [Vec<usize>],
 ) {
     let get_host = |node: &Node| &plan.processes[node.process_index].host;
-    for (replica_index, replica) in replicas.iter().enumerate() {
-        let taken = Vec::from_iter(assignments[..replica_index].iter().map(|[first, _]| *first));
+    let mut owners = vec![None; witnesses.len()];
+    assignments[..replicas.len()].fill(Vec::new());
+    for replica in [replicas; 2].concat() {
         let siblings = replicas.iter().filter(|other| other.replica != replica.replica);
-        let other_nodes = siblings.chain(taken.iter().map(|index| &witnesses[*index]));
-        let other_hosts = Vec::from_iter(other_nodes.map(|node| get_host(node)));
-        let mut candidates = Vec::from_iter(0..witnesses.len());
+        let their_witnesses = zip(witnesses, &owners)
+            .filter(|(_, owner)| owner.is_some_and(|owner| owner != replica.replica))
+            .map(|(witness, _)| witness);
+        let other_hosts =
+            Vec::from_iter(siblings.chain(their_witnesses).map(|node| get_host(node)));
         // Successive signers start at different witnesses.
         let offset = replica.process_index / replicas.len() * SITE_COUNT;
-        candidates.rotate_left(offset % witnesses.len());
-        candidates.sort_by_key(|index| {
+        let candidates = (offset..offset + witnesses.len()).map(|index| index % witnesses.len());
+        let best_index = candidates.filter(|index| owners[*index].is_none()).min_by_key(|index| {
             let witness = witnesses[*index];
             let is_other_site =
                 witness.process_index % SITE_COUNT != replica.process_index % SITE_COUNT;
-            (taken.contains(index), other_hosts.contains(&get_host(witness)), is_other_site)
+            (other_hosts.contains(&get_host(witness)), is_other_site)
         });
-        assignments[replica_index] = [candidates[0], candidates[1]];
+        if let Some(index) = best_index {
+            owners[index] = Some(replica.replica);
+            assignments[replica.replica].push(index);
+        }
     }
 }
