@@ -5,7 +5,7 @@ use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use nestsig_chain::{BackupEvidence, SETTINGS_KEY, Settings};
+use nestsig_chain::{BackupEvidence, ClusterVersion, SETTINGS_KEY, Settings};
 use nestsig_config::files::persist_new_file;
 use nestsig_store::{
     Entry, HORIZON_KEY, INTENT_KEY_PREFIX, UNREADABLE_VALUE, is_client_key, is_system_key,
@@ -198,6 +198,7 @@ fn write_backup(
     })?;
 
     let settings = view.tolerate_error(view.get_record(SETTINGS_KEY)).flatten();
+    ClusterVersion::check_settings(settings.as_deref())?;
     let chain = view.tolerate_error(view.read_chain());
     let key_error = view.get_damage();
     let heads = chain.unwrap_or_default().get_heads();

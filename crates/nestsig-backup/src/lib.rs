@@ -34,6 +34,9 @@ const BUFFER_BYTES: usize = 1 << 20;
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum BackupError {
+    /// A later release has changed the store's formats.
+    #[error("the store cannot be copied, because {0}")]
+    UnsupportedVersion(#[from] nestsig_chain::UnsupportedVersion),
     #[error("{path} already exists and is never overwritten")]
     OutputExists { path: PathBuf },
     #[error("the store already holds a different value for key {key:?}")]

@@ -10,6 +10,7 @@
 
 mod chain;
 mod checkpoint;
+mod cluster_version;
 mod messages;
 mod settings;
 mod witness;
@@ -18,6 +19,7 @@ mod witness_state;
 
 pub use chain::Chain;
 pub use checkpoint::{Checkpoint, Digest, Fingerprint, Heads, Link, MAX_STREAM_COUNT, Position};
+pub use cluster_version::{ClusterVersion, UnsupportedVersion};
 pub use messages::{Advance, Challenge, Proposal, Reply};
 pub use settings::{BackupEvidence, Closure, ClosureId, Origin, Phase, SETTINGS_KEY, Settings};
 pub use witness::{SaveState, StoreWitness};

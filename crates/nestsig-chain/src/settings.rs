@@ -8,13 +8,14 @@ use nestsig_wire::{DecodeError, Reader, Record, encode_frame, put_bytes};
 
 use crate::checkpoint::read_sequence;
 use crate::messages::{read_tag, read_text};
-use crate::{Checkpoint, Fingerprint, Heads, WitnessAddress, WitnessId, WitnessList};
+use crate::{
+    Checkpoint, ClusterVersion, Fingerprint, Heads, WitnessAddress, WitnessId, WitnessList,
+};
 
 /// Holds the [`Settings`]. A store of an earlier release, and a new one, has none and no link.
 pub const SETTINGS_KEY: &[u8] = b"\0chain";
-const FORMAT_VERSION: u8 = 2;
 
-/// The value of [`SETTINGS_KEY`]. It starts with a version byte and the big-endian `branch`.
+/// The value of [`SETTINGS_KEY`]. It starts with the [`ClusterVersion`] and the big-endian `branch`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
     /// Grows with each `store recover`.
@@ -145,7 +146,7 @@ impl Settings {
 
 impl Record for Settings {
     fn encode(&self, buffer: &mut BytesMut) {
-        buffer.put_u8(FORMAT_VERSION);
+        buffer.put_u8(ClusterVersion::SUPPORTED.0);
         buffer.put_u64(self.branch);
         buffer.put_slice(&self.salt);
         put_bytes(buffer, self.owner.as_bytes());
@@ -162,7 +163,7 @@ impl Record for Settings {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        read_tag(reader, "format version of the store's settings", FORMAT_VERSION)?;
+        read_tag(reader, "cluster version", ClusterVersion::SUPPORTED.0)?;
         Ok(Self {
             branch: read_sequence(reader)?,
             salt: reader.read_array()?,

@@ -6,7 +6,7 @@ use nestsig_node::control::hedging::HedgingPolicy;
 use nestsig_node::fanout::ChildConfig;
 use nestsig_wire::report::AuditSecretKey;
 
-use crate::StoreWitnessConfig;
+use crate::durability::StoreWitnessConfig;
 
 /// The configuration of a coordinator.
 #[derive(Clone, Debug)]

@@ -3,6 +3,7 @@
 //! A task is a state machine that touches nothing but its own fields. It emits [`Command`]s, and each
 //! result returns as an [`Event`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,8 +16,6 @@ use nestsig_wire::{AttemptId, NonceState};
 use crate::blame::{Blame, Evidence, Inquiry};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::reservation::commitment::Commitment;
-use crate::reservation::holder_failure::Loss;
-use crate::reservation::listing::ListedPage;
 use crate::session::attempt::{Attempt, NewAttempt, SessionRequest};
 use crate::session::timeline::Wait;
 use crate::trees::Tree;
@@ -97,6 +96,19 @@ pub(crate) enum FetchResult {
     /// The only holder of a part is silent. A session's fetch fails with that node instead.
     Silent,
     Unknown,
+}
+
+/// A holder lacks its part of a reserved nonce.
+pub(crate) struct Loss {
+    pub(crate) culprit: Culprit,
+    /// Whether a peer coordinator may have consumed that part, and be about to record its session.
+    pub(crate) is_provisional: bool,
+}
+
+/// A page of the children, with its labels opened.
+pub(crate) struct ListedPage {
+    pub(crate) nonce_ids: BTreeMap<AttemptId, String>,
+    pub(crate) next_page_token: Option<AttemptId>,
 }
 
 /// Why a [`Demand`] gets no slot.

@@ -5,7 +5,9 @@ use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nestsig_chain::{Advance, Closure, Heads, Phase, Position, Settings, compute_quorum_size};
+use nestsig_chain::{
+    Advance, Closure, ClusterVersion, Heads, Phase, Position, Settings, compute_quorum_size,
+};
 use nestsig_records::records::{ReservationRecord, SessionRecord, StoredRecord};
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_store::{
@@ -230,6 +232,9 @@ impl<Caller> RollbackDetector<Caller> {
 
     /// Commits a new branch, and returns its number. The store serves again once the witnesses have moved to it.
     pub(crate) fn begin_recovery(&mut self, options: RecoveryOptions) -> Result<u64, String> {
+        if let StoreState::Unsupported(error) = self.state {
+            return Err(format!("the store cannot be recovered, because {error}"));
+        }
         if !self.history.is_loaded() || self.next_transition == Schedule::Running {
             return Err("the store cannot be read, or is being written; repeat the command".into());
         }
@@ -607,6 +612,10 @@ impl<Caller> RollbackDetector<Caller> {
         let RunningOperation { operation, since, first_later_reply, closed_indexes, has_intent } =
             running;
         snapshot.values.drain(..snapshot.values.len().min(has_intent.into()));
+        if let Err(error) = ClusterVersion::check_settings(snapshot.settings.as_deref()) {
+            self.set_state(now, StoreState::Unsupported(error));
+            return self.fail_operation(now, operation, StoreError::Unavailable(error.to_string()));
+        }
         let settings = match self.history.decode_settings(&snapshot) {
             Ok(settings) => settings,
             Err(error) => {
@@ -709,7 +718,8 @@ impl<Caller> RollbackDetector<Caller> {
         if has_changed {
             tracing::error!("the record store serves nothing, because {cause}");
         }
-        self.may_propose &= !matches!(self.state, StoreState::Refused(_));
+        self.may_propose &=
+            !matches!(self.state, StoreState::Refused(_) | StoreState::Unsupported(_));
         self.fail_callers(&StoreError::Unavailable(cause));
         if self.waiting.pop().is_some() {
             self.next_check = Schedule::At(now + CHECK_INTERVAL);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nestsig_chain::{Checkpoint, Heads, Settings};
+use nestsig_chain::{Checkpoint, Heads, Settings, UnsupportedVersion};
 use nestsig_store::Horizon;
 
 /// Whether the store's answers count.
@@ -17,6 +17,8 @@ pub enum StoreState {
     Unwitnessed(String),
     /// The store may lack confirmed records, for this reason. Operations fail.
     Refused(String),
+    /// A later release has changed its formats. Operations fail.
+    Unsupported(UnsupportedVersion),
 }
 
 impl StoreState {
@@ -25,6 +27,7 @@ impl StoreState {
         match self {
             Self::Unchecked | Self::Trusted => None,
             Self::Unwitnessed(cause) => Some(format!("its witnesses cannot confirm it: {cause}")),
+            Self::Unsupported(error) => Some(error.to_string()),
             Self::Refused(cause) => Some(format!(
                 "it is refused: {cause}; bring back the current store, or accept the loss with \
                  `nestsig store recover --accept-data-loss`"

@@ -11,14 +11,7 @@ use nestsig_wire::report::{AuditSecretKey, Reason};
 use nestsig_wire::{AttemptId, Report};
 
 use crate::blame::{Blame, Inquiry, Suspicion};
-use crate::task::{Event, FetchResult};
-
-/// A holder lacks its part of a reserved nonce.
-pub(crate) struct Loss {
-    pub(crate) culprit: Culprit,
-    /// Whether a peer coordinator may have consumed that part, and be about to record its session.
-    pub(crate) is_provisional: bool,
-}
+use crate::task::{Event, FetchResult, Loss};
 
 pub(crate) struct HolderFailure {
     pub(crate) inquiry: Inquiry,

@@ -15,17 +15,11 @@ use nestsig_wire::listing::FULL_RANGE;
 
 use super::labels::LabelKey;
 use crate::durability::store_queue::StoreRequest;
-use crate::task::{Commands, Event, Step, Task, TreeCommand};
+use crate::task::{Commands, Event, ListedPage, Step, Task, TreeCommand};
 use crate::trees::Tree;
 
 /// A link carries a limited number of pages per second, which the passes that free quota need too.
 const MAX_PENDING_PAGE_COUNT: usize = 4;
-
-/// A page of the children, with its labels opened.
-pub(crate) struct ListedPage {
-    nonce_ids: BTreeMap<AttemptId, String>,
-    next_page_token: Option<AttemptId>,
-}
 
 /// The task that waits for each page, by the ID of its listing.
 #[derive(Default)]

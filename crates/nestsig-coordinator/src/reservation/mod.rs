@@ -6,6 +6,7 @@
 //! A coordinator without its store may be cut off together with one replica of a signer, which then issues a nonce that
 //! its siblings lack. Such a round is therefore cancelled, and repeated once a read has shown that the store is back.
 
+pub(crate) mod answers;
 pub(crate) mod commitment;
 pub(crate) mod consumption;
 pub(crate) mod holder_failure;
@@ -31,6 +32,7 @@ use crate::blame::failed_rounds::FailedRounds;
 use crate::blame::store_delay::StoreDelay;
 use crate::blame::{Blame, Inquiry};
 use crate::durability::store_queue::StoreRequest;
+use crate::reservation::answers::{report_conflict, restore_reservation};
 use crate::reservation::commitment::Commitment;
 use crate::reservation::repeat::RepeatedReservation;
 use crate::session::final_read::FinalRead;
@@ -279,42 +281,7 @@ impl Reserving {
     }
 }
 
-/// Returns the error for a reservation of `nonce_id` that does not repeat its `record`.
-pub(crate) fn report_conflict(nonce_id: &str, record: &ReservationRecord) -> CallError {
-    let usage = if record.is_unreserved() {
-        "was released or abandoned before it was reserved; use a new ID"
-    } else {
-        "is recorded for another tree, channel or client"
-    };
-    CallError::new(ErrorCode::Conflict, format!("nonce ID {nonce_id:?} {usage}"))
-}
-
-/// Returns the error of a call during which retention has deleted the reservation of `nonce_id`.
-fn report_deletion(nonce_id: &str) -> CallError {
-    let message = format!("the reservation {nonce_id:?} has ended, and retention has deleted it");
-    CallError::new(ErrorCode::Expired, message)
-}
-
 /// A full quota or a cordon is no verdict on a node, but it is its answer.
 fn is_refusal(culprit: &Culprit) -> bool {
     [Reason::QuotaExceeded.into(), Reason::Refused.into()].contains(&culprit.reason)
-}
-
-/// Returns what the client received for `record`. Once it has signed, that takes the `tree` with its key.
-pub(crate) fn restore_reservation(
-    tree: Option<&Tree>,
-    record: &ReservationRecord,
-) -> Result<Reservation, CallError> {
-    let funding_key = match (record.get_funding_key(), tree) {
-        (Some(funding_key), _) => funding_key,
-        (None, Some(tree)) => tree.key.derive_funding_key(record.channel)?.to_bytes(),
-        (None, None) => {
-            let (name, key) = (&record.tree, hex::encode(record.tree_key));
-            let message = format!(
-                "the nonce has signed in tree {name:?}, whose key {key} is no longer configured"
-            );
-            return Err(CallError::new(ErrorCode::InvalidRequest, message));
-        }
-    };
-    Ok(Reservation { funding_key, ..record.reservation })
 }

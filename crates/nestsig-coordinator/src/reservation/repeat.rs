@@ -4,8 +4,8 @@ use nestsig_records::call::{Answer, CallError, Culprit, ErrorCode, Reservation};
 use nestsig_records::records::{Consumption, ReservationRecord};
 use nestsig_wire::report::Reason;
 
+use super::answers::report_deletion;
 use super::consumption::{ConsumptionAccess, Resolution};
-use super::report_deletion;
 use crate::durability::store_queue::StoreReply;
 use crate::task::{Commands, Step};
 

@@ -17,12 +17,11 @@ use nestsig_records::records::{
 };
 use nestsig_wire::{AttemptId, NonceState};
 
+use super::answers::{report_deletion, restore_reservation};
 use super::consumption::{ConsumptionAccess, Resolution};
-use super::holder_failure::Loss;
-use super::{report_deletion, restore_reservation};
 use crate::access::{authorize_release, authorize_reservation};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
-use crate::task::{Command, Commands, Counter, Event, FetchResult, Step, Task, TreeCommand};
+use crate::task::{Command, Commands, Counter, Event, FetchResult, Loss, Step, Task, TreeCommand};
 use crate::trees::{Tree, Trees};
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -24,11 +24,10 @@ use crate::access::{authorize_reservation, check_owner, report_missing_reservati
 use crate::blame::{Blame, Inquiry};
 use crate::durability::store_queue::StoreReply;
 use crate::reservation::consumption::{ConsumptionAccess, Resolution};
-use crate::reservation::holder_failure::Loss;
 use crate::reservation::outages::is_lasting_outage;
 use crate::reservation::reservation_state::finish_reservation;
 use crate::task::{
-    Command, Commands, Counter, Demand, Denial, Event, FetchResult, Need, Step, TreeCommand,
+    Command, Commands, Counter, Demand, Denial, Event, FetchResult, Loss, Need, Step, TreeCommand,
     compute_retry_delay,
 };
 use crate::validation::require_valid;

@@ -11,8 +11,8 @@ use nestsig_records::records::{ReservationRecord, SessionRecord};
 
 use super::lookup::{RecordReader, compute_digest_without_tree};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
+use crate::reservation::answers::{report_conflict, restore_reservation};
 use crate::reservation::repeat::RepeatedReservation;
-use crate::reservation::{report_conflict, restore_reservation};
 use crate::task::{Commands, Event, Step, Task};
 use crate::trees::{Trees, check_tree_access};
 

@@ -3,6 +3,7 @@
 #![expect(clippy::unwrap_used, reason = "test support")]
 
 mod cluster;
+mod cluster_version;
 mod forks;
 mod recovery;
 mod rollback;
