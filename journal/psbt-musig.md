@@ -20,8 +20,7 @@ where `F` is a channel's funding key.
 | `tr(XPUB/0/*)` | Named. A second BIP-32 step changes the selector in every signer, device and policy. |
 
 Some wallets take the xpub out of a descriptor and append `/0/*`. No xpub can prevent that: one whose child 0 is the tree key would be a
-preimage of HMAC-SHA512. So `--format xpub` stays an error, and `--channel` exports a descriptor without any xpub. The ranged descriptor
-still has one, with a warning.
+preimage of HMAC-SHA512. The ranged descriptor first kept its xpub, with a warning, and [later lost it](wallet-export.md).
 
 A funding key is no BIP-32 child, but `psbt sign` must find its channel. The exported key therefore has the origin `[FINGERPRINT/373h/CHANNEL]`,
 which an updater copies into the PSBT. The origin is only a hint: the command derives the key and compares it.

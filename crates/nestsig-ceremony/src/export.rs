@@ -1,4 +1,7 @@
 //! A tree's keys as the output descriptors that wallets import.
+//!
+//! No descriptor has an extended key of the tree. A wallet could derive any path or script type from
+//! one, and the tree signs only for `XPUB/i` in Taproot outputs. See `journal/wallet-export.md`.
 
 use std::num::NonZeroU16;
 
@@ -7,49 +10,48 @@ use miniscript::bitcoin::NetworkKind;
 use miniscript::bitcoin::bip32::Xpub;
 use miniscript::descriptor::checksum::desc_checksum;
 use miniscript::descriptor::{DescriptorPublicKey, DescriptorSecretKey, SinglePubKey, Wildcard};
-use nestsig_musig::{GroupKey, KeySelector};
+use nestsig_musig::{GroupKey, KeySelector, PublicKey};
 
 /// The first step in the origin of a funding key. That key is no BIP-32 child, so the step is
 /// hardened, which keeps a wallet from deriving it. `psbt sign` reads the channel from the last step.
 const FUNDING_ORIGIN_STEP: &str = "373h";
 
-/// Selects an output descriptor. Every address of each can be spent by `psbt sign`.
-#[derive(Default)]
+/// Selects the form of an output descriptor. Every address of each can be spent by `psbt sign`.
 pub struct DescriptorOptions<'a> {
-    /// Whether the wallet is on a test network, and needs a `tpub`.
+    /// Whether the wallet is on a test network, so that an extended key must be a `tpub`.
     pub is_test_network: bool,
-    /// Use only this channel's key. The descriptor then has no extended key of the tree.
-    pub channel: Option<u32>,
-    /// The other participant of a 2-of-2 `musig()`, as a BIP-380 key expression. Requires `channel`.
+    /// The other participant of a 2-of-2 `musig()`, as a BIP-380 key expression.
     pub counterparty_key: Option<&'a str>,
     /// A BIP-380 key expression that can spend an output alone, once that is this many blocks old.
     pub recovery: Option<(&'a str, NonZeroU16)>,
 }
 
-/// Returns a `tr()` descriptor with its checksum.
-pub fn build_output_descriptor(tree_key: &GroupKey, options: &DescriptorOptions) -> Result<String> {
+/// Returns a `tr()` descriptor for the key of `channel`, with its checksum.
+pub fn build_output_descriptor(
+    tree_key: &GroupKey,
+    channel: u32,
+    options: &DescriptorOptions,
+) -> Result<String> {
     let network = if options.is_test_network { NetworkKind::Test } else { NetworkKind::Main };
-    let xpub = Xpub { network, ..tree_key.to_xpub().parse()? };
+    let fingerprint = tree_key.to_xpub().parse::<Xpub>()?.fingerprint();
+    let selector = KeySelector { channel: Some(channel), ..KeySelector::default() };
+    let (channel_key, funding_key) =
+        (tree_key.derive_key(&selector)?, tree_key.derive_funding_key(channel)?);
+    let own_keys = [tree_key.key(), channel_key, funding_key];
     let parse_key = |name: &str, text| {
-        parse_foreign_key(text, &xpub, tree_key, options.channel).with_context(|| name.to_owned())
+        parse_foreign_key(text, network, &own_keys).with_context(|| name.to_owned())
     };
-    let fingerprint = xpub.fingerprint();
     let counterparty_key =
         options.counterparty_key.map(|text| parse_key("--counterparty-key", text)).transpose()?;
-    let mut arguments = match (options.channel, &counterparty_key) {
-        (None, None) => format!("{xpub}/*"),
-        (None, Some(_)) => bail!("--counterparty-key requires --channel"),
-        (channel @ Some(index), None) => {
-            let key = tree_key.derive_key(&KeySelector { channel, ..KeySelector::default() })?;
-            format!("[{fingerprint}/{index}]{key}")
-        }
-        (Some(index), Some(other_key)) => {
+    let mut arguments = match &counterparty_key {
+        None => format!("[{fingerprint}/{channel}]{channel_key}"),
+        Some(other_key) => {
             ensure!(
                 !miniscript::MiniscriptKey::is_x_only_key(other_key),
                 "--counterparty-key: expected 33 bytes, got an x-only key"
             );
-            let key = tree_key.derive_funding_key(index)?;
-            format!("musig([{fingerprint}/{FUNDING_ORIGIN_STEP}/{index}]{key},{other_key})")
+            let origin = format!("{fingerprint}/{FUNDING_ORIGIN_STEP}/{channel}");
+            format!("musig([{origin}]{funding_key},{other_key})")
         }
     };
     if let Some((text, delay_blocks)) = options.recovery {
@@ -70,9 +72,8 @@ pub fn build_output_descriptor(tree_key: &GroupKey, options: &DescriptorOptions)
 /// No error quotes `text`, which may be a secret.
 fn parse_foreign_key(
     text: &str,
-    tree_xpub: &Xpub,
-    tree_key: &GroupKey,
-    channel: Option<u32>,
+    network: NetworkKind,
+    own_keys: &[PublicKey],
 ) -> Result<DescriptorPublicKey> {
     let text = text.trim();
     ensure!(
@@ -89,12 +90,12 @@ fn parse_foreign_key(
                 SinglePubKey::FullKey(key) if key.compressed => key.into(),
                 SinglePubKey::FullKey(_) => bail!("expected a compressed key, got 65 bytes"),
             };
-            check_foreign_key(&x_only_key.serialize(), tree_key, channel)?;
+            check_foreign_key(&x_only_key.serialize(), own_keys)?;
             return Ok(key);
         }
     };
-    check_foreign_key(&xpub.to_x_only_pub().serialize(), tree_key, channel)?;
-    let (expected, actual) = (tree_xpub.network, xpub.network);
+    check_foreign_key(&xpub.to_x_only_pub().serialize(), own_keys)?;
+    let (expected, actual) = (network, xpub.network);
     ensure!(
         expected == actual,
         "expected a key for the --network kind {expected:?}, got {actual:?}"
@@ -107,16 +108,7 @@ fn parse_foreign_key(
 }
 
 /// The tree signs neither a script path nor both parts of a `musig()`.
-fn check_foreign_key(
-    x_only_key: &[u8; 32],
-    tree_key: &GroupKey,
-    channel: Option<u32>,
-) -> Result<()> {
-    let mut own_keys = vec![tree_key.key()];
-    if let Some(index) = channel {
-        own_keys.push(tree_key.derive_key(&KeySelector { channel, ..KeySelector::default() })?);
-        own_keys.push(tree_key.derive_funding_key(index)?);
-    }
+fn check_foreign_key(x_only_key: &[u8; 32], own_keys: &[PublicKey]) -> Result<()> {
     ensure!(
         own_keys.iter().all(|key| key.to_x_only_bytes() != *x_only_key),
         "expected another owner's key, got a key of this tree"

@@ -7,7 +7,6 @@ any other, and logs both. A revocation and a new certificate work in its directo
 import json
 import os
 import re
-from hashlib import sha256
 from pathlib import Path
 
 from support.approvers import set_approver
@@ -19,23 +18,13 @@ from support.psbt import (
     build_version_0,
     encode_bytes,
     encode_output,
+    export_descriptor,
     generate_outpoint,
     sign_psbt,
 )
 
-BASE58_DIGITS = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz"
 LISTED_ADDRESS = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"
 LISTED_SCRIPT = bytes.fromhex("0014751e76e8199196d454941c45d1b3a323f1433bd6")
-
-
-def encode_xpub(key):
-    """Return BIP-328's extended key."""
-    data = bytes.fromhex("0488b21e") + bytes(9) + sha256(b"MuSig2" * 3).digest() + key
-    number, text = int.from_bytes(data + sha256(sha256(data).digest()).digest()[:4]), ""
-    while number:
-        number, digit = divmod(number, 58)
-        text = BASE58_DIGITS[digit] + text
-    return text
 
 
 def test_approver_manual():
@@ -66,8 +55,8 @@ def test_approver_manual():
             )
 
         run_block(create_identity)
-        xpub = encode_xpub(cluster.compute_node_key("t"))
-        (directory / "approver/approver.toml").write_text(config.replace("XPUB", xpub))
+        descriptor = export_descriptor(cluster, directory, "--channel", "999").strip()
+        (directory / "approver/approver.toml").write_text(config.replace("DESCRIPTOR", descriptor))
         run_block(start)
         require(
             wait_until(lambda: "listening on" in output_path.read_text(), 30),

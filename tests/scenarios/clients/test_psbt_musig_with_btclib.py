@@ -4,7 +4,6 @@ Either participant may add its nonce first, and either may aggregate the partial
 """
 
 import base64
-import json
 import secrets
 import tempfile
 from pathlib import Path
@@ -16,20 +15,11 @@ from coincurve import PrivateKey, PublicKeyXOnly
 from support.assertions import check_promise
 from support.cluster import Cluster, create_two_signer_cluster
 from support.commands import run_setup_command
-from support.psbt import build_psbt
+from support.psbt import build_psbt, export_descriptor
 
 pytest.importorskip("btclib_wallet")
 from btclib_wallet import bip32, descriptors
 from btclib_wallet.psbt import Psbt, musig2, taproot_sig_hash
-
-
-def export_descriptor(cluster: Cluster, directory: Path, *options: str) -> str:
-    invitation = directory / "t.invitation"
-    invitation.write_text(
-        f'version = 1\ntree = "t"\nparent = "coordinator"\naudit_public_key = "{"01" * 32}"\n'
-        f"key_path = [{json.dumps(sorted(cluster.info['signer_keys'].values()))}]\n"
-    )
-    return run_setup_command("tree", "export", "--invitation", invitation, *options)
 
 
 def sign_with_tree(cluster: Cluster, directory: Path, psbt: Any) -> Any:

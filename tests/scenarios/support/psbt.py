@@ -2,11 +2,14 @@
 
 import base64
 import io
+import json
 import secrets
 import struct
 import subprocess
+from pathlib import Path
 
-from support.commands import BINARY
+from support.cluster import Cluster
+from support.commands import BINARY, run_setup_command
 
 
 def encode_size(size):
@@ -98,3 +101,13 @@ def sign_psbt(cluster, maps):
     result = run_psbt_sign(cluster, encode_psbt(*maps).hex().encode())
     signed_maps = decode_psbt(base64.b64decode(result.stdout)) if result.returncode == 0 else None
     return signed_maps, result.stderr.decode().strip()
+
+
+def export_descriptor(cluster: Cluster, directory: Path, *options: str) -> str:
+    """Run `tree export` for the tree `t`, whose children must be all signers."""
+    invitation = directory / "t.invitation"
+    invitation.write_text(
+        f'version = 1\ntree = "t"\nparent = "coordinator"\naudit_public_key = "{"01" * 32}"\n'
+        f"key_path = [{json.dumps(sorted(cluster.info['signer_keys'].values()))}]\n"
+    )
+    return run_setup_command("tree", "export", "--invitation", invitation, *options)

@@ -391,20 +391,17 @@ fn layout_with_an_invalid_tuning_value_writes_nothing() {
 }
 
 #[test]
-fn test_networks_export_the_same_key_as_a_tpub() {
+fn every_network_exports_the_same_key() {
     let workspace = prepare_workspace();
     let export_key = |options: &str| {
         let script = format!("nestsig tree export --invitation t.toml --format {options}");
         workspace.run_script(".", &script).unwrap().trim().to_owned()
     };
-    assert!(export_key("descriptor 2>&1").contains("XPUB/0/i"));
     let refusal = export_key("xpub 2>&1 || echo refused");
-    assert!(refusal.ends_with("use --format descriptor\nrefused"), "{refusal}");
-    let xpub = export_key("descriptor").split(['(', '/']).nth(1).unwrap().parse().unwrap();
-    let tpub = bitcoin::bip32::Xpub { network: bitcoin::NetworkKind::Test, ..xpub };
+    assert!(refusal.ends_with("use --channel FIRST-LAST\nrefused"), "{refusal}");
+    let expected = export_key("descriptor --channel 0");
     for network in ["testnet", "signet", "regtest"] {
-        let descriptor = export_key(&format!("descriptor --network {network}"));
-        assert!(descriptor.starts_with(&format!("tr({tpub}/*)#")), "{descriptor}");
+        assert_eq!(export_key(&format!("descriptor --channel 0 --network {network}")), expected);
     }
 }
 

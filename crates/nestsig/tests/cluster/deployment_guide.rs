@@ -113,7 +113,7 @@ pub(crate) async fn connect_client(workspace: &Workspace, cluster_path: &str) ->
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn owners_sign_rotate_and_add_a_tree_and_a_replica() {
     let mut deployment = Deployment::new();
-    assert!(deployment.run_blocks_twice(GUIDE, "The ceremony").contains("\ntr(xpub"));
+    assert!(deployment.run_blocks_twice(GUIDE, "The ceremony").contains("\ntr(["));
     let client = connect_client(&deployment.workspace, "operator/client/cluster.json").await;
     let session = sign_and_verify(&client, &build_request("custody")).await;
     let tree_key = deployment.workspace.read_file("public/custody.hex");

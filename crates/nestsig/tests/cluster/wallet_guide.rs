@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use bdk_wallet::KeychainKind::External;
 use bdk_wallet::descriptor::policy::Condition;
 use bdk_wallet::{SignOptions, Wallet};
 use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
@@ -45,6 +46,10 @@ impl Reader {
         Self { cluster, workspace, xpriv, xpub: Xpub::from_priv(&Secp256k1::new(), &xpriv) }
     }
 
+    fn get_tree_xpub(&self) -> String {
+        self.cluster.file().trees.as_ref().unwrap().get_top_node("custody").unwrap().to_xpub()
+    }
+
     /// Runs one line of the first block after `heading`.
     fn run_command(&self, heading: &str, line_index: usize) -> String {
         let section = GUIDE.split_once(&format!("# {heading}\n")).unwrap().1;
@@ -86,12 +91,39 @@ fn build_branch_sweep(wallet: &mut Wallet, csv: Option<Sequence>) -> Psbt {
 async fn tree_spends_each_exported_descriptor() {
     let reader = Reader::start().await;
     let single_key = reader.run_script(&format!("{EXPORT} --channel 9")).unwrap();
-    assert!(!single_key.contains("pub"), "{single_key}");
-    for descriptor in [reader.run_command("Wallets", 0), single_key] {
-        let mut wallet = create_funded_wallet(descriptor, 3);
+    let range = reader.run_command("Wallets", 0);
+    for descriptor in range.lines().step_by(33).chain([&*single_key]) {
+        let mut wallet = create_funded_wallet(descriptor.into(), 3);
         let unsigned = build_sweep(&mut wallet, 1_000);
         reader.assert_tree_spends(&wallet, &unsigned);
     }
+}
+
+/// A wallet may take an extended key out of a descriptor, and derive any path or script from it.
+#[tokio::test]
+async fn export_prints_no_extended_key_of_the_tree() {
+    let reader = Reader::start().await;
+    let recovery = "--recovery-key $RECOVERY_XPUB'/0/*' --recovery-delay 10";
+    let joint = "--channel 5 --counterparty-key $OTHER_XPUB'/0/*'";
+    for format in ["", "--format key", "--format xpub", "--format descriptor"] {
+        for options in ["", "--network signet", "--channel 5", "--channel 0-3", recovery, joint] {
+            let script = format!("{EXPORT} {format} {options} 2>&1 || true");
+            let output = reader.run_script(&script).unwrap().replace(&reader.xpub.to_string(), "");
+            let mut words = output.split(|character: char| !character.is_alphanumeric());
+            assert!(words.all(|word| word.parse::<Xpub>().is_err()), "{script}: {output}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn exported_range_has_the_addresses_of_the_ranged_descriptor() {
+    let reader = Reader::start().await;
+    let ranged_wallet = create_funded_wallet(format!("tr({}/*)", reader.get_tree_xpub()), 1);
+    let range = reader.run_script(&format!("{EXPORT} --channel 7-9")).unwrap();
+    let get_address = |wallet: &Wallet, index| wallet.peek_address(External, index).address;
+    let addresses: Vec<_> =
+        range.lines().map(|line| get_address(&create_funded_wallet(line.into(), 1), 0)).collect();
+    assert_eq!(addresses, [7, 8, 9].map(|index| get_address(&ranged_wallet, index)));
 }
 
 #[tokio::test]
@@ -170,8 +202,7 @@ async fn joint_wallet_spends_without_a_channel_option() {
 #[tokio::test]
 async fn export_refuses_keys_that_would_lock_funds() {
     let reader = Reader::start().await;
-    let descriptor = reader.run_command("Wallets", 0);
-    let tree_xpub = descriptor.split(['(', '/']).nth(1).unwrap();
+    let tree_xpub = reader.get_tree_xpub();
     let (xpriv, x_only_key) = (reader.xpriv, reader.xpub.to_x_only_pub());
     let recovery = "--recovery-delay 10 --recovery-key";
     for (options, expected) in [
@@ -185,6 +216,10 @@ async fn export_refuses_keys_that_would_lock_funds() {
         ("--recovery-key $RECOVERY_XPUB --recovery-delay 65536".into(), "--recovery-delay"),
         (format!("--channel 5 --counterparty-key {x_only_key}"), "got an x-only key"),
         ("--counterparty-key $OTHER_XPUB".into(), "--channel"),
+        ("--format descriptor".into(), "requires --channel"),
+        ("--channel 3-2".into(), "expected FIRST <= LAST"),
+        ("--channel 0-100000".into(), "at most 100000 channels"),
+        ("--channel 2147483647-2147483648".into(), "2147483648"),
         (
             format!(
                 "--channel 5 --counterparty-key $OTHER_XPUB'/<0;1>' {recovery} $OTHER_XPUB'/<2;3;4>'"

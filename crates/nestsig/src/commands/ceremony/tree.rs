@@ -1,14 +1,18 @@
 //! `nestsig tree`.
 
 use std::num::NonZeroU16;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nestsig_ceremony::{DescriptorOptions, Invitation, NodeDirectory, build_output_descriptor};
 use nestsig_config::{Name, files};
 
 use super::options::read_descriptors;
 use crate::commands::{print_line, print_warning};
+
+/// All descriptors are built before the first is printed.
+const MAX_DESCRIPTOR_COUNT: u32 = 100_000;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -27,7 +31,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Print the key of the tree in an invitation, or an output descriptor for a wallet.
+    /// Print the key of the tree in an invitation, or output descriptors for a wallet.
     Export(ExportArguments),
 }
 
@@ -39,14 +43,14 @@ pub(crate) struct ExportArguments {
     /// The encoding [default: descriptor with --channel or --recovery-key, and otherwise key]
     #[arg(long)]
     format: Option<ExportFormat>,
-    /// The wallet's network. Test networks need a tpub.
+    /// The wallet's network, which an extended key in --counterparty-key or --recovery-key must match.
     #[arg(long, default_value = "mainnet")]
     network: Network,
-    /// Use only this channel's key, so that the descriptor has no extended key of the tree.
-    #[arg(long, value_name = "INDEX")]
-    channel: Option<u32>,
+    /// Print one descriptor per channel: INDEX, or up to 100000 as FIRST-LAST [default: 0 with --recovery-key]
+    #[arg(long = "channel", value_name = "INDEXES", value_parser = parse_channel_range)]
+    channels: Option<RangeInclusive<u32>>,
     /// Share the funds with this key in a 2-of-2 musig(): 33 bytes in hex, or for example XPUB/<0;1>/*.
-    #[arg(long, value_name = "KEY", requires = "channel")]
+    #[arg(long, value_name = "KEY", requires = "channels")]
     counterparty_key: Option<String>,
     /// Let this key spend an output alone after --recovery-delay: hex, or for example XPUB/0/*.
     #[arg(long, value_name = "KEY", requires = "recovery_delay")]
@@ -63,7 +67,7 @@ pub(crate) enum ExportFormat {
     /// Only fails, with the reason.
     #[value(hide = true)]
     Xpub,
-    /// The output descriptor tr(XPUB/*), whose index i is channel i.
+    /// The output descriptor tr(KEY) of each --channel.
     Descriptor,
 }
 
@@ -89,35 +93,44 @@ pub(crate) fn run(command: Command) -> Result<()> {
     }
 }
 
+fn parse_channel_range(text: &str) -> Result<RangeInclusive<u32>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let (first, last): (u32, u32) =
+        first.parse().ok().zip(last.parse().ok()).context("expected INDEX or FIRST-LAST")?;
+    ensure!(first <= last, "expected FIRST <= LAST");
+    ensure!(
+        last - first < MAX_DESCRIPTOR_COUNT,
+        "expected at most {MAX_DESCRIPTOR_COUNT} channels"
+    );
+    Ok(first..=last)
+}
+
 fn export_tree(arguments: &ExportArguments) -> Result<()> {
     let tree_key = files::read_toml::<Invitation>(&arguments.invitation)?.compute_tree_key()?;
     let options = DescriptorOptions {
         is_test_network: arguments.network != Network::Mainnet,
-        channel: arguments.channel,
         counterparty_key: arguments.counterparty_key.as_deref(),
         recovery: arguments.recovery_key.as_deref().zip(arguments.recovery_delay),
     };
-    let needs_descriptor = options.channel.is_some() || options.recovery.is_some();
-    let default_format =
-        if needs_descriptor { ExportFormat::Descriptor } else { ExportFormat::Key };
-    match arguments.format.unwrap_or(default_format) {
-        ExportFormat::Key => {
-            ensure!(!needs_descriptor, "--channel and --recovery-key require --format descriptor");
-            print_line(tree_key.key())
+    let channels = arguments.channels.clone().or(options.recovery.map(|_| 0..=0));
+    match (arguments.format, channels) {
+        (None | Some(ExportFormat::Key), None) => print_line(tree_key.key()),
+        (Some(ExportFormat::Key), Some(_)) => {
+            bail!("--channel and --recovery-key require --format descriptor")
         }
-        ExportFormat::Xpub => bail!(
-            "--format xpub: wallets derive XPUB/0/i from a bare xpub, and the tree cannot spend \
-             those addresses; use --format descriptor"
+        (Some(ExportFormat::Xpub), _) => bail!(
+            "--format xpub: wallets derive addresses from an xpub that the tree cannot spend, such \
+             as XPUB/0/i; use --channel FIRST-LAST"
         ),
-        ExportFormat::Descriptor => {
-            let descriptor = build_output_descriptor(&tree_key, &options)?;
-            if options.channel.is_none() {
-                print_warning(
-                    "import the whole descriptor: the tree signs for XPUB/i, but not for XPUB/0/i. \
-                     For a wallet that ignores a descriptor's path, export single keys with --channel",
-                );
-            }
-            print_line(descriptor)
+        // One default channel would hide the other funds of a wallet that had tr(XPUB/*).
+        (Some(ExportFormat::Descriptor), None) => bail!(
+            "--format descriptor requires --channel or --recovery-key; --channel 0-999 gives the \
+             first 1000 addresses of tr(XPUB/*), one per line"
+        ),
+        (None | Some(ExportFormat::Descriptor), Some(channels)) => {
+            let descriptors =
+                channels.map(|channel| build_output_descriptor(&tree_key, channel, &options));
+            print_line(descriptors.collect::<Result<Vec<_>>>()?.join("\n"))
         }
     }
 }
