@@ -141,6 +141,8 @@ After adding an entry, run `python3 journal/index_bugs.py`.
 |---|---|
 | [cost-of-bug-fixes](cost-of-bug-fixes.md) | Latency and CPU against `8f30687` |
 | [document-contradictions](document-contradictions.md) | Statements that disagreed, and which one holds |
+| [manual-for-operators](manual-for-operators.md) | Commands in place of the runbook's scripts, and where the manual's details went |
+| [release-history](release-history.md) | Every change of each release |
 | [open-leads](open-leads.md) | Suspicions that are still to be tried |
 | [unlanded-branch](unlanded-branch.md) | What was taken from a branch that CI refused |
 | [reservation-suspicions](reservation-suspicions.md), [refuted-suspicions](refuted-suspicions.md) | Suspected bugs, and what became of them |

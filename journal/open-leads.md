@@ -19,7 +19,7 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Checkers | The fault harness's per-minute figures count no session of `--channel-updates`. |
 | Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
-| Manual | "Add a replica" fails if it is repeated after its end. On PostgreSQL, the backup block exits before it saves the directories. `bench --channel-updates` keeps a nonce ID that has expired. |
+| Clients | `bench --channel-updates` keeps a nonce ID that has expired. |
 | Overload | At 300 sessions/s with reserved nonces, over a link of 200 ms, with paused coordinators and too few cores, 6 to 78% had no final answer after five calls. Later repeats signed all. |
 | Overload | With one signer of 50 sessions/s and 500 simulated reserved sessions/s, 4 of 24 ordinary sessions of another tree were late. `bench --reservations 2500` ended without a history on one busy core. |
 | PostgreSQL | Each restart of a coordinator during a standby's outage left about 7 backends waiting. |

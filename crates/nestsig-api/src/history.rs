@@ -1,4 +1,8 @@
 //! `ListSessions`, which runs beside the coordinator's thread, and the details of a session.
+//!
+//! A list has each session that was recorded before its first page once, oldest first, and every coordinator gives
+//! the same one. A page ends early after 500 ms or half of `timeout_ms`. A coordinator runs two listings at a time,
+//! and others wait for half of their timeout.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

@@ -1,4 +1,6 @@
 //! What clients experience: the duration of sessions, and errors by client and by culprit.
+//!
+//! The series of errors and of culprits beyond 1,024 count as `(other)`.
 
 use std::collections::BTreeMap;
 use std::time::Instant;

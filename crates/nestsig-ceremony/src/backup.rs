@@ -141,10 +141,15 @@ pub struct RestoreOptions {
 impl NodeDirectory {
     /// Writes this signer's backup to `backup_path`, which must not exist.
     pub fn create_backup(&self, backup_path: &Path, encryption: &BackupEncryption) -> Result<()> {
+        let plaintext = Zeroizing::new(serde_json::to_vec(&self.collect_backup()?)?);
+        encryption.create_encrypted_file(backup_path, &plaintext)
+    }
+
+    fn collect_backup(&self) -> Result<Backup> {
         let _lock = self.lock_directory()?;
         let config_path = self.join(file_names::CONFIG);
         let config = SignerConfig::load(&config_path)?;
-        let backup = Backup {
+        Ok(Backup {
             version: FormatVersion,
             specification_version: Some(SPECIFICATION_VERSION.into()),
             config: files::read_text(&config_path)?,
@@ -157,9 +162,50 @@ impl NodeDirectory {
             secret_key: config.key.read_secret_key()?,
             is_frozen: Freeze.get_marker(&config_path).is_set(),
             is_cordoned: Cordon.get_marker(&config_path).is_set(),
+        })
+    }
+
+    /// Creates this directory as a further replica of the signer in `original`, unless an earlier call
+    /// has, and adds `options.address` to the descriptor of `original`. Returns warnings.
+    pub fn initialize_replica(
+        &self,
+        original: &Self,
+        options: &RestoreOptions,
+    ) -> Result<Vec<String>> {
+        let address = options.address.as_ref().context("expected the replica's address")?;
+        let mut warnings = Vec::new();
+        if self.join(file_names::CONFIG).exists() {
+            self.check_replica(original, address, options)?;
+        } else {
+            warnings = self.unpack_backup(&original.collect_backup()?, options)?;
+        }
+        let _lock = original.lock_directory()?;
+        original.publish_address(address, &[])?;
+        Ok(warnings)
+    }
+
+    /// Fails unless this directory is the replica that `options` describe.
+    fn check_replica(
+        &self,
+        original: &Self,
+        address: &Address,
+        options: &RestoreOptions,
+    ) -> Result<()> {
+        let read_descriptor = |directory: &Self| {
+            files::read_toml::<Descriptor>(&directory.join(file_names::DESCRIPTOR))
         };
-        let plaintext = Zeroizing::new(serde_json::to_vec(&backup)?);
-        encryption.create_encrypted_file(backup_path, &plaintext)
+        let descriptor = read_descriptor(self)?;
+        let config: SignerConfig = files::read_toml(&self.join(file_names::CONFIG))?;
+        let witnesses = Vec::from_iter(options.witnesses.iter().map(WitnessDescriptor::to_peer));
+        ensure!(
+            self.path().canonicalize()? != original.path().canonicalize()?
+                && descriptor.key == read_descriptor(original)?.key
+                && descriptor.addresses.contains(address)
+                && config.witnesses == witnesses,
+            "{} exists, and is not a further replica with that key, address and witnesses",
+            self.path().display()
+        );
+        Ok(())
     }
 
     /// Creates this directory from a signer's backup. Returns warnings.
@@ -171,6 +217,10 @@ impl NodeDirectory {
     ) -> Result<Vec<String>> {
         let backup: Backup = serde_json::from_slice(&secret.read_encrypted_file(backup_path)?)
             .with_context(|| format!("{}: expected a signer's backup", backup_path.display()))?;
+        self.unpack_backup(&backup, options)
+    }
+
+    fn unpack_backup(&self, backup: &Backup, options: &RestoreOptions) -> Result<Vec<String>> {
         self.create_atomically(|directory| {
             directory.get_key_file(&options.protection).write_secret_key(&backup.secret_key)?;
             let mut warnings = Vec::from_iter(backup.describe_other_specification());

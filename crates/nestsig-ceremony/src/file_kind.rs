@@ -7,8 +7,10 @@ use anyhow::{Context, Result};
 use nestsig_config::files;
 use serde::de::IgnoredAny;
 
+/// What a TOML file configures.
 #[derive(Clone, Copy)]
-pub(crate) enum FileKind {
+#[expect(missing_docs, reason = "each variant is the name of a role or a file")]
+pub enum FileKind {
     Coordinator,
     Signer,
     Group,
@@ -18,7 +20,7 @@ pub(crate) enum FileKind {
 
 impl FileKind {
     /// Each kind has several marker fields, so that one misspelled field is reported as such.
-    pub(crate) fn detect(path: &Path) -> Result<Self> {
+    pub fn detect(path: &Path) -> Result<Self> {
         let markers: [(_, &[_]); _] = [
             (Self::Coordinator, &["grpc_listen", "http_listen", "store"]),
             (Self::Signer, &["key", "policy", "witnesses"]),

@@ -36,6 +36,7 @@ pub use descriptor::{Descriptor, WitnessDescriptor};
 pub use directory::{NodeDirectory, file_names};
 pub use enroll::{EnrollmentOptions, Review};
 pub use export::{DescriptorOptions, build_output_descriptor};
+pub use file_kind::FileKind;
 pub use guided::GuidedCeremony;
 pub use invitation::Invitation;
 use nestsig_host::settings::load_credentials;

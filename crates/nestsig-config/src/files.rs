@@ -2,6 +2,8 @@
 //!
 //! A public file is written through a symbolic link, a pipe or a device. A secret never is.
 //! A command replaces only a file of the expected kind, which it has read under [`lock_files`].
+//!
+//! A file that root writes gets the owner of its predecessor or its directory. A secret that all users can access is refused.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, Permissions};

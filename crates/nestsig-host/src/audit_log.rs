@@ -2,6 +2,9 @@
 //!
 //! Each write goes to the file that has the configured name at that moment, so renaming the file
 //! rotates the log. It holds that file's lock, so undoing it removes no line of another process.
+//!
+//! The file has mode 0600. Start-up fails if it cannot be opened, or is no audit log. `nestsig_audit_log_failing`
+//! is 1 while writes fail, or while one takes over 1 s.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

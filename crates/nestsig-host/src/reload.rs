@@ -2,6 +2,22 @@
 //!
 //! A reload applies either all of the files or only restrictions. After a failed one, a node permits
 //! only what both its running settings and the [`ValidSettings`] permit.
+//!
+//! The log lists the unusable settings in `ignored_settings`.
+//!
+//! | Setting | After a failed reload |
+//! |---|---|
+//! | `parents`, `signers`, enrollments, `[[clients]]`, `[trees]`, `tls.ca` | Removals and narrower entries apply. An absent `[[clients]]` or `[trees]` removes all. |
+//! | `tls.revoked_keys`, a freeze, a cordon | Additions apply. |
+//! | `[policy]` | A request must satisfy both policies, and both approvers if they differ. |
+//! | `[[witnesses]]` | A witness whose pin is gone is disconnected. Its reservations stay. |
+//!
+//! Of a repeated TOML key, the first counts. Nothing is taken from a file that has a syntax error and no readable
+//! `node.name`. The enrollments and the files `frozen` and `cordoned` are read in every case.
+//!
+//! A reload of unchanged files changes nothing. The waiting calls of a client that loses a permission answer
+//! `outcome_unknown`. The link to a removed child or address gets no new request, and stays open for at most 60 s,
+//! for the replies to attempts with reserved nonces. Invalid TLS files are tried again every second.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -1,4 +1,7 @@
 //! The file in which a node keeps its own and its peers' signed revocations.
+//!
+//! It is `config.revocations`, and holds up to 256 keys of each name. A replicated store's member connects to the
+//! others only once a quorum of `store.witnesses` has answered it, since those return its own revocations.
 
 use std::io::ErrorKind;
 use std::path::Path;

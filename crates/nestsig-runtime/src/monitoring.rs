@@ -1,4 +1,7 @@
 //! The plain HTTP endpoints `/metrics`, `/health`, `/ready` and `/timeline` of a process.
+//!
+//! They serve 128 connections at a time. A ready coordinator has a ready store, reaches a child, and can sign unless
+//! no peer can. A ready signer with `[replication]` has the table, its first witness and a responsive peer.
 
 use std::net::SocketAddr;
 use std::sync::Arc;

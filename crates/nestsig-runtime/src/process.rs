@@ -1,4 +1,7 @@
 //! Process-wide settings: logging, resource limits, threads and signals.
+//!
+//! A panic in any thread aborts the process. Signers and coordinators dump no core. At the system's limit on
+//! threads, a running node carries on with those that it has.
 
 use std::time::Duration;
 

@@ -2,6 +2,20 @@
 //!
 //! A session's result is recorded only once its line is durable, so no recorded signature lacks one. All other
 //! lines are written behind their answers. Lines stay queued until the log accepts them.
+//!
+//! A crash can lose the latest of those. Successful key, status and nonce epoch calls have no line. A call that gets
+//! an error after its line has a second one. While writes fail or block, the coordinator is not ready, and starts no
+//! session or reservation. Up to 131,072 lines wait in memory, and `nestsig_audit_log_failures_total` counts each
+//! dropped line and each line of a failed write.
+//!
+//! | Field | Meaning |
+//! |---|---|
+//! | `version`, `time` | 1; RFC 3339 in UTC |
+//! | `client`, `certificate` | The authenticated identity, and its key's hash as in `revoked_keys` |
+//! | `call` | The gRPC method in snake case. An undecoded request has `path` instead. |
+//! | `tree`, `channel`, `message` | Where present; the message in hex |
+//! | `session_id`, `nonce_id`, `attempt_ids` | The call's IDs, and the attempts that it started, awaited or took over |
+//! | `outcome`, `culprits` | `ok`, or the error. After `outcome_unknown`, see the record store. |
 
 use std::collections::VecDeque;
 use std::convert::Infallible;

@@ -24,9 +24,14 @@ pub struct RecordKeys {
 }
 
 impl RecordKeys {
-    /// Derives the current key, and reads the earlier ones. Their file is beside the history of trees.
+    /// Returns the file with the keys, which is beside the history of trees.
+    pub fn get_path(config: &CoordinatorConfig, config_path: &Path) -> PathBuf {
+        config.get_tree_history_path(config_path).with_file_name(FILE_NAME)
+    }
+
+    /// Derives the current key, and reads the earlier ones.
     pub fn load(config: &CoordinatorConfig, config_path: &Path) -> Result<Self> {
-        let path = config.get_tree_history_path(config_path).with_file_name(FILE_NAME);
+        let path = Self::get_path(config, config_path);
         let text =
             if path.exists() { files::read_secret_text(&path)? } else { Zeroizing::default() };
         let secret = config.read_audit_secret_key()?;

@@ -1,4 +1,22 @@
-//! The lines of a signer's audit log. `docs/operations.md` describes their fields.
+//! The lines of a signer's audit log.
+//!
+//! | Field | Meaning |
+//! |---|---|
+//! | `version`, `time` | 1; RFC 3339 in UTC |
+//! | `attempt_id`, `parent` | The attempt, and the authenticated identity that asked |
+//! | `tree`, or `tree_key` if that is not enrolled | The tree |
+//! | `channel`, `taproot`, `counterparty_key` | The key selector's parts, where present |
+//! | `message` | In hex |
+//! | `decision`, `reason` | `signed`, `refused` or `failed`, and the policy's rule or the failure. A session can still fail after `signed`. |
+//!
+//! A line for a 32-byte message takes about 250 bytes. If a restriction arrives while a signature's line is being
+//! written, the signer withholds the signature and adds a `refused` line. While writes fail, requests fail as
+//! `unavailable`. While they fail or block, the signer issues no reservations, and sessions leave its existing ones
+//! unused.
+//!
+//! All attempts of one request with a reserved nonce share an ID, and a kept reply gets a further line only after
+//! a refusal or with a new approval. Refusals beyond a backlog of 16,384 lines are only counted, in
+//! `nestsig_signer_unlogged_refusals_total`.
 
 use nestsig_musig::Taproot;
 use nestsig_node::signer::{AuditDecision, AuditEntry};

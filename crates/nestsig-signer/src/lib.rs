@@ -33,6 +33,11 @@ pub enum Command {
     Unfreeze(owner::LocalArguments),
     /// Stop replicas of signers and groups from issuing reserved nonces, even after a restart.
     /// With [replication], it succeeds only once the other two replicas hold the reservations.
+    ///
+    /// It fails unless every named replica confirms, but even then leaves the file `cordoned` beside each
+    /// configuration. If every replica of a node is cordoned, reservations fail with the reason `refused`.
+    /// It counts a replica's reservations outside the shared table, which that issues, after 500 ms each,
+    /// only while no other replica serves the table. `nonce list --state at_risk` shows those to replace.
     Cordon(owner::CordonArguments),
     /// Let cordoned replicas issue reserved nonces again.
     Uncordon(owner::LocalArguments),

@@ -1,4 +1,9 @@
 //! The server settings under which a commit is durable.
+//!
+//! After every commit, the store refuses these:
+//!
+//! - `fsync`, `full_page_writes` or `synchronous_commit` set to `off`, or an `UNLOGGED` table;
+//! - `synchronous_commit = local` or `remote_write` while `synchronous_standby_names` is set.
 
 use tokio_postgres::Row;
 

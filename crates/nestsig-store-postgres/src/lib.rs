@@ -1,6 +1,11 @@
 //! Records in a PostgreSQL table. Any number of coordinators may share one database.
 //!
 //! The chain's links are rows of the same table, so whatever restores the records restores them too.
+//!
+//! The chain has 32 streams, so as many commits run at once. Of the disk metrics, the store reports only its size.
+//!
+//! Erased values stay in the table, even after `VACUUM FULL`, while an older snapshot is open. Those that a release
+//! up to 21bc6881 wrote are not encrypted. `log_parameter_max_length = 0` keeps values out of the server's log.
 
 mod cipher;
 mod config;

@@ -2,6 +2,16 @@
 //!
 //! Any server that is not in recovery will do, since the witnesses check every snapshot. The choice
 //! matters only for availability.
+//!
+//! One server must be reachable at start-up.
+//!
+//! | Event | The store |
+//! |---|---|
+//! | A connection closes, or is silent for 10 s | Reconnects every 100 ms. It skips a host after `connect_timeout` (1 s), plus 2 s for the handshake or 9 s for the last host. |
+//! | The witnesses refuse the server | Moves to the next listed one, if there is one. |
+//! | Commits wait for a standby | Is not ready after about 12 s, ends the backends of its replaced connections, and moves to another writable server. |
+//! | The server is full or read-only | Is not ready, but answers lookups and repeats. It moves to another writable server. |
+//! | A coordinator is lost in a transaction | Is unblocked by the server after 2 s. |
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};

@@ -1,4 +1,20 @@
 //! libpq's TLS options on rustls.
+//!
+//! Besides its options for sessions and keepalives, the URL takes `sslmode`, `sslrootcert` (also `system`), `sslcert`,
+//! `sslkey`, `sslcrl`, `sslsni` and limits on the TLS version. Relative paths start at the URL file. The store
+//! reads no `~/.postgresql`, `PG*` variable or encrypted key, and loads changed files within about 10 s.
+//!
+//! | Setting | Connection |
+//! |---|---|
+//! | `ca_certificate`, or `sslrootcert` with `verify-full`, `prefer`, `allow` or no `sslmode` | TLS; the issuer and the host name are verified |
+//! | `sslrootcert` with `verify-ca` or `require` | TLS; the issuer is verified |
+//! | `sslmode=require` alone | TLS to an unverified server, with a warning |
+//! | `sslmode=disable`, or no setting for loopback and Unix sockets | Plaintext |
+//!
+//! As in libpq, a server's certificate may be self-signed, have version 1, or name its host in the common name, and
+//! an expired CA or CRL is refused. Unlike in libpq, version 1 excludes `sslcrl` and an intermediate CA outside
+//! `sslrootcert`, name constraints require a `subjectAltName`, and an intermediate CA in `sslrootcert` counts as a
+//! root if its issuer is not there.
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};

@@ -5,6 +5,20 @@
 //! column family are suspended until it has been read without an error, and only reads of the damaged block
 //! fail. A purge of values cannot wait, so it [replaces](crate::corrupt_block) their corrupt blocks,
 //! and an open [rebuilds](crate::corrupt_index) their indexes.
+//!
+//! While a file is marked, the store sets `nestsig_store_damaged` and logs an error every 10 s.
+//!
+//! | Operation | Corrupt block of values | Other corrupt block |
+//! |---|---|---|
+//! | Purge | Moves the block to `NUMBER-OFFSET.block`, which may hold erased values. Deleting that ends the log's error. Purges stop at over 64 such files, or if the block cannot be read at all. | Continues |
+//! | Backup | Writes `OUTPUT.partial`. After its restore, the calls with the block's IDs fail. | The same, but the file may omit IDs, even expired ones. A corrupt log of changes needs a full backup. |
+//! | Export | Omits the block's records, and exits with 1 | The same |
+//! | Retention | Keeps the block's records | Keeps all records between its first and last key, if it holds keys |
+//!
+//! A backup or export omits that whole range too if the disk returns an error or is full, or after 8 corrupt blocks
+//! of keys. Both also read a store whose damage prevents its start, and rebuild the indexes of up to 512 MiB of
+//! table files in memory. Calls fail for the IDs whose erasure a lost block may have held, and another store's
+//! table file counts as missing.
 
 use std::fs::File;
 use std::io;

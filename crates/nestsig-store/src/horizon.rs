@@ -1,4 +1,14 @@
 //! The retention horizon, and the keys to which it applies.
+//!
+//! The horizon (`nestsig_store_horizon_seconds`) only advances, every insertion checks it atomically, and
+//! snapshots and backups carry it. It follows a stored clock that runs only while a coordinator does. That clock
+//! starts at the first time that both a client's UUIDv7 and the system time have reached, and catches up to such
+//! times for half of `retention_s`. Nothing expires until it has run for `retention_s`, and until then the metric
+//! counts those seconds.
+//!
+//! Apart from its deletions, a sweep uses at most 5% of one thread. In a replicated store the leader sweeps, and
+//! the other members delete what it has left after 60 s. RocksDB frees the space at the next purge, and
+//! PostgreSQL at its next vacuum.
 
 use bytes::Bytes;
 use uuid::fmt::Hyphenated;

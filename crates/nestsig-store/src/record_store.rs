@@ -1,4 +1,6 @@
 //! The interface of a record store, and the limits that all implementations share.
+//!
+//! A key has at most 512 bytes and a value 256 KiB. A call holds at most 65,536 keys, and a queue as many calls.
 
 use async_trait::async_trait;
 use bytes::Bytes;

@@ -80,6 +80,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [A repeated `start.sh --init-store` started nothing](repeated-init-store-starts-nothing.md)
 - [A repeat of "A lost store" skipped the recovery](repeated-lost-store-block-skips-recovery.md)
 - [A repeated restore block stopped the coordinator](repeated-restore-block-stops-coordinator.md)
+- [Two of the manual's scripts fail where they should go on](repeated-runbook-blocks-fail.md)
 - [A repeated step of "A stolen TLS key" drops appended certificates](repeated-step-drops-stolen-certificate.md)
 - [A new replica kept the original's TLS key](replica-keeps-original-tls-key.md)
 - [A replica truncated the original's audit log](replica-truncates-shared-audit-log.md)

@@ -1,5 +1,4 @@
-"""Fault: tar exits with 1 when the audit log grows, so "What to back up" leaves no
-`directories.tar`.
+"""Fault: the audit log grows while "What to back up" archives it.
 
 Expected: the block works on a coordinator that is signing. With `--control` it has no audit log.
 """
@@ -49,9 +48,9 @@ def test_backup_block_fails_with_audit_log():
             shutil.rmtree(directory / "backup", ignore_errors=True)
             status, output = deployment.run_script("operator", script)
             results.append(
-                ((directory / "backup/directories.tar").exists(), status, output.splitlines()[-1:])
+                ((directory / "backup/coordinator.tar").exists(), status, output.splitlines()[-1:])
             )
     check_promise(
-        all(exists for exists, *_ in results),
-        f"(directories.tar exists, exit status, last line) of each run: {results}",
+        all(exists and status == 0 for exists, status, _ in results),
+        f"(coordinator.tar exists, exit status, last line) of each run: {results}",
     )

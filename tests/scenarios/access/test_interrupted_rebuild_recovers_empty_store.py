@@ -1,5 +1,5 @@
-"""Fault: step 3 of "A compromised coordinator" is interrupted after `init` has created an empty
-store, and step 4 accepts that store.
+"""Fault: "A compromised coordinator" ends before the restore, after `init` has created an empty
+store, and the remaining commands start the coordinator on that store.
 
 Expected (docs/runbook.md): repeating a block loses nothing, so an ID in the backup is not signed
 again. With `--control`, the first run is not interrupted.
@@ -23,17 +23,14 @@ def test_interrupted_rebuild_recovers_empty_store():
         deployment.run_section("deployment", "The ceremony")
         require(sign_payment("01")[0] == 0, "no signature")
         deployment.run_section("runbook", "What to back up")
-        for owners, script in read_blocks("runbook", "A compromised coordinator"):
-            if "nestsig init coordinator" in script:
-                initialization = script.split("    rm -r incomplete-coordinator/store")[0]
-                first_run = script if IS_CONTROL else initialization + "fi )"
-                require(deployment.run_script("operator", first_run)[0] == 0, "the first run")
-                status, output = deployment.run_script("operator", script)
-                require(status == 0, output)
-                continue
-            for owner in owners:
-                status, output = deployment.run_script(owner, script)
-                require(status == 0, output)
+        deployment.run_section("runbook", "A compromised coordinator")
+        [(_, script)] = read_blocks("runbook", "A lost store")
+        if not IS_CONTROL:
+            first_run = script.replace("coordinator.backup", "missing.backup")
+            deployment.run_script("operator", first_run.replace("--retry 60", "--retry 2"), "")
+            status, output = sign_payment("02")
+            check_promise(status != 0, f"the empty store has signed an ID in the backup:\n{output}")
+        deployment.run_section("runbook", "A lost store")
         require(wait_until(lambda: deployment.sign_message()[0] == 0, 10), "no signature")
         status, output = sign_payment("02")
     check_promise(status != 0, f"an ID in the backup was signed for another message:\n{output}")

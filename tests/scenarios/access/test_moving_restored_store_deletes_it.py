@@ -1,4 +1,4 @@
-"""Fault: step 3 of "A lost store" sends the operator to "A full disk" if `lost-store` is a link.
+"""Fault: step 4 of "A lost store" sends the operator to "A full disk" if `store.lost` is a link.
 Its target, `large-volume/store`, still holds the lost store, which that block links in place of the
 live one.
 
@@ -26,11 +26,11 @@ def test_moving_restored_store_deletes_it():
             for path in (directory / "large-volume/store").glob("MANIFEST-*"):
                 path.unlink()
         deployment.run_section("runbook", "A lost store")
-        require(deployment.run_script("operator", "mv coordinator/lost-store .")[0] == 0, "mv")
+        require(deployment.run_script("operator", "mv coordinator/store.lost .")[0] == 0, "mv")
         require(deployment.sign_message("--session-id payment")[0] == 0, "no signature")
         time.sleep(0.3)
 
-        _, script = read_blocks("runbook", "A full disk")[1]
+        [(_, script)] = read_blocks("runbook", "A full disk")
         script = script.replace("--retry 60", "--retry 5")
         status, output = deployment.run_script("operator", script)
         require(status == 0, output)

@@ -77,9 +77,9 @@ def test_rebuilt_coordinator_cannot_release_nonces():
         authorize_channel_calls()
         deployment.run_section("runbook", "What to back up")
         require(count_new_reservations("old")[0] == CHANNEL_COUNT, "a reservation failed")
-        deployment.run_section(
-            "runbook", "A lost store" if IS_CONTROL else "A compromised coordinator"
-        )
+        if not IS_CONTROL:
+            deployment.run_section("runbook", "A compromised coordinator")
+        deployment.run_section("runbook", "A lost store")
         authorize_channel_calls()
         call_for_each_channel("release", "old")
         time.sleep(3)

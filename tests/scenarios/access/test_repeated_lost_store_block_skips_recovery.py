@@ -14,7 +14,7 @@ from support.deployment import Deployment, read_blocks
 LOSS_SCRIPT = (
     'kill -KILL "$(cat coordinator.pid)"; '
     'while ps -L -o stat= "$(cat coordinator.pid)" | grep -qv Z; do sleep 0.1; done; '
-    "rm -r coordinator; tar -xf backup/directories.tar coordinator"
+    "rm -r coordinator; tar -xf backup/coordinator.tar"
 )
 
 

@@ -1,4 +1,4 @@
-"""Fault: "A lost store" does not see that `lost-store` is a dangling link, so a repeat kills the
+"""Fault: "A lost store" does not see that `store.lost` is a dangling link, so a repeat kills the
 recovered coordinator.
 
 Expected: the coordinator still signs. With `--control` the store was never moved to another volume.

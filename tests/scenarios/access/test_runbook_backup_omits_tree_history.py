@@ -61,7 +61,7 @@ def test_runbook_backup_omits_tree_history():
         run_script(
             STOP_SCRIPT + "rm -r coordinator/store"
             if IS_CONTROL
-            else STOP_SCRIPT + "rm -r coordinator; tar -xf backup/directories.tar coordinator"
+            else STOP_SCRIPT + "rm -r coordinator; tar -xf backup/coordinator.tar"
         )
         deployment.run_section("runbook", "A lost store")
         answer = repeat_session(key_option)

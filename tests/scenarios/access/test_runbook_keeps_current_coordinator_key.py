@@ -63,6 +63,7 @@ def test_runbook_keeps_current_coordinator_key(key_change):
                 run_checked_script(deployment, owner, script)
         elif not IS_CONTROL:
             deployment.run_section("runbook", SECTION)
+            deployment.run_section("runbook", "A lost store")
         require(wait_until(lambda: deployment.sign_message()[0] == 0, 15), "no signature")
         shutil.copytree(
             directory / "coordinator",
@@ -75,6 +76,7 @@ def test_runbook_keeps_current_coordinator_key(key_change):
                 check_promise(not run_until_error(deployment), f"no block failed before {script!r}")
                 run_checked_script(deployment, owner, script)
         deployment.run_section("runbook", SECTION)
+        deployment.run_section("runbook", "A lost store")
         kept_files = [
             name
             for name in ("tls.key", "audit.key")

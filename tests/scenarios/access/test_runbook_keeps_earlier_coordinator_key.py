@@ -39,6 +39,7 @@ def test_runbook_keeps_earlier_coordinator_key():
         if not IS_CONTROL:
             rotate_coordinator_key(deployment)
         deployment.run_section("runbook", "A compromised coordinator")
+        deployment.run_section("runbook", "A lost store")
         require(wait_until(lambda: deployment.sign_message()[0] == 0, 15), "no signature")
         accepting_peers = deployment.list_accepting_peers("old-copy")
         certificate = (directory / "old-copy/tls.crt").read_bytes()

@@ -1,4 +1,4 @@
-"""Fault: a signer's audit log has filled its disk, and its owner runs step 3 of "A slow leaf".
+"""Fault: a signer's audit log has filled its disk, and its owner follows "A slow leaf".
 
 Expected (docs/runbook.md): the block restarts the signer only if it does not answer, so its
 reserved nonces survive. With `--control`, the disk has space.
@@ -34,10 +34,10 @@ def test_slow_leaf_block_kills_signer_on_full_disk():
             script = script.replace(
                 "enroll --dir signer", "enroll --allow-counterparty --dir signer"
             )
-            if "signer.pid" in script:
+            if "process start signer" in script:
                 script = f"""printf '[audit_log]\\nfile = "audit.jsonl"\\n' >> signer/config.toml
                 {script}"""
-            if "coordinator.pid" in script:
+            if "process start coordinator" in script:
                 script = f"""sed -i 's/^calls = \\[/&"counterparty", /' coordinator/config.toml
                 {script}"""
             for owner in owners:

@@ -43,6 +43,6 @@ def test_partial_backup_blocks_later_backups():
         for session_id in ("first-session", "second-session"):
             require(deployment.sign_message("--session-id", session_id)[0] == 0, "no signature")
             _, output = deployment.run_script("operator", script)
-            paths = (directory / "backup").glob("records.*")
+            paths = (directory / "backup").glob("coordinator.backup*")
             is_saved = any(session_id in export_restored_backup(path) for path in paths)
             check_promise(is_saved, f"no backup has {session_id}; the block printed:\n{output}")

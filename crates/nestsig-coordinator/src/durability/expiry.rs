@@ -2,6 +2,9 @@
 //!
 //! An idle channel needs its reservation and its commitment, so those records never expire. A reservation
 //! stays until its ending is older than the horizon too, so that a watcher can read how it ended.
+//!
+//! The history that lists sessions expires by its own time, and so does the log of cancellations of 21bc6881.
+//! The nonce ID of a deleted reservation answers `expired`, but a session that names it answers `not_found`.
 
 use bytes::Bytes;
 use nestsig_records::records::{

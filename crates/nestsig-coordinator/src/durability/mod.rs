@@ -10,6 +10,19 @@
 //!
 //! The store is *refused* while so many replies are missing from a snapshot that was begun after them
 //! that no quorum is possible. See `journal/store-witnesses.md`.
+//!
+//! A quorum is 3 of 4 witnesses, or 4 of 6. Without one, the coordinator is not ready after 0.5 s, and answers
+//! `overloaded` after 2 s. Lookups write nothing, so they work on a full or read-only store.
+//!
+//! | Event | Result |
+//! |---|---|
+//! | A store's first start | The store lists the configured witnesses. All must answer, and none may know its name. |
+//! | A witness was down, or restored | It catches up with its first request. |
+//! | A witness's file is lost or damaged | It votes again once a quorum of the others has admitted it. A backup from before two such losses needs `--replace-witnesses`. |
+//! | `store.witnesses` changes | Once all new ones answer, the coordinator installs the list, with a quorum of the old one. Running coordinators follow, at its addresses. |
+//! | Two copies split the witnesses two against two | Both stop until `store recover`. |
+//! | A failover loses a commit that two witnesses hold | The store is refused, whether or not that commit was answered. |
+//! | The coordinator's name or `store.name` changes | The witnesses have no evidence, so the store needs `store recover --replace-witnesses`, which closes the earlier IDs. |
 
 mod closure;
 mod config;

@@ -1,4 +1,9 @@
 //! Where a session's time went, for `session explain`. Nothing in here affects its outcome.
+//!
+//! A reply carries no timing, which would tell a group from a signer, so the slowest path normally ends at a child
+//! of the top node. Once an attempt has waited for 100 ms plus twice that child's latency, the coordinator asks for
+//! a sealed report, one at a time per child. The path reaches a leaf if that arrives first. Sessions that wait
+//! behind one stall share its path, and each hop after the first is the claim of the node before it.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

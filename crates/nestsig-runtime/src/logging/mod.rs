@@ -1,4 +1,7 @@
 //! The log of a long-running process. Writing to it never blocks, and repeated lines are limited.
+//!
+//! Beyond 1 MiB of unread lines, it drops them. In each minute, one cause is logged at most 3 times for one peer,
+//! and 100 times in all. Libraries log at most warnings.
 
 mod filter;
 mod rate_limit;

@@ -1,4 +1,18 @@
 //! All links of one node, as a queue of [`Event`]s.
+//!
+//! Parents dial children, and signers dial witnesses and the replicas in `[replication]`. Each link has its own
+//! TLS 1.3 connection, with length-prefixed frames between nestsig nodes and gRPC to a device.
+//!
+//! | Limit | Value | Past it |
+//! |---|---|---|
+//! | Name lookup; TCP connection; TLS handshake | 30 s; 5 s; 5 s. A host's next address is tried after 250 ms. | The dial is repeated within 1 s. |
+//! | Concurrent dials per process | 64, and 64 more to peers whose last dial timed out | Dials wait. |
+//! | Concurrent handshakes per listener | 512 | Connections wait. |
+//! | Links from one name to one node | 256 | The link is refused. |
+//! | Frame size; unsent frames; silence | 4 MiB; 64 MiB; 3 to 4 s | The link closes. |
+//!
+//! The kernel's tick rounds the minimum retransmission timeout of 5 ms up to at most 20 ms. A packet that is lost
+//! while connecting still costs a second, except on a link that a request waits for.
 
 mod acceptor;
 mod access;

@@ -1,5 +1,6 @@
 //! The command line. Each module has the options of its commands and a `run` function.
 
+mod backup_set;
 mod ceremony;
 mod channel_service;
 mod client;
@@ -7,6 +8,8 @@ mod completions;
 mod config;
 mod conformance;
 mod dev;
+mod paths;
+mod process;
 mod store;
 
 use std::io::Write;
@@ -33,6 +36,9 @@ pub(crate) enum Command {
     /// Run test clusters.
     #[command(subcommand)]
     Dev(dev::Command),
+    /// Start, stop or reload a node on a machine without a service manager.
+    #[command(subcommand)]
+    Process(process::Command),
     /// Print a completion script for a shell.
     Completions(completions::Arguments),
     /// Back up or restore the record store, or manage its members.
@@ -51,6 +57,7 @@ impl Command {
             Self::Config(command) => config::run(command),
             Self::Conformance(command) => conformance::run(command),
             Self::Dev(command) => dev::run(command),
+            Self::Process(command) => process::run(command),
             Self::Completions(arguments) => completions::run(arguments),
             Self::Store(command) => store::run(command),
         }

@@ -6,7 +6,8 @@ use nestsig_client::ClusterFile;
 use nestsig_config::{HexBytes, SignerConfig};
 
 use crate::ceremony::{assert_refusals, prepare_workspace};
-use crate::deployment_guide::GUIDE;
+
+const OPENSSL_EXTENSIONS: &str = include_str!("../../../../deploy/openssl-extensions.cnf");
 
 /// Returns a command that issues `OUTPUT.crt` to the signer `a` with OpenSSL.
 fn build_issue_command(output: &str, extension: &str, options: &str) -> String {
@@ -19,18 +20,20 @@ fn build_issue_command(output: &str, extension: &str, options: &str) -> String {
 
 #[test]
 fn guides_openssl_command_ignores_the_requested_identity_and_extensions() {
-    let block = GUIDE.split("```").find(|block| block.contains("openssl x509")).unwrap();
+    let commands = OPENSSL_EXTENSIONS.split("\n#\n").find(|text| text.contains("openssl x509"));
+    let commands = format!("\n{}", commands.unwrap()).replace("\n#", "\n");
     let script = format!(
         "cp ca/* .
         openssl req -new -key a/tls.key -out tls.csr -subj /CN=top \
             -addext subjectAltName=DNS:top.nestsig.internal -addext basicConstraints=CA:TRUE
-        {}
+        {commands}
         openssl x509 -in tls.crt -noout -subject -ext subjectAltName,basicConstraints
         mkdir approver; cp a/tls.key approver/
-        nestsig certificate install --dir approver --certificate tls.crt --ca ca.crt",
-        block.strip_prefix("sh").unwrap()
+        nestsig certificate install --dir approver --certificate tls.crt --ca ca.crt"
     );
-    let text = prepare_workspace().run_script(".", &script).unwrap();
+    let workspace = prepare_workspace();
+    std::fs::write(workspace.join("openssl-extensions.cnf"), OPENSSL_EXTENSIONS).unwrap();
+    let text = workspace.run_script(".", &script).unwrap();
     assert!(
         text.contains("CA:FALSE") && text.contains("DNS:alice.") && !text.contains("top"),
         "{text}"

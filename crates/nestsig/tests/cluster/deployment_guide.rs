@@ -127,6 +127,7 @@ async fn owners_sign_rotate_and_add_a_tree_and_a_replica() {
     sign_and_verify(&client, &build_request("treasury")).await;
 
     deployment.run_blocks_twice(GUIDE, "Add a replica");
+    deployment.run_blocks(GUIDE, "Add a replica");
     let script = "grep -rlF -- \"$(sed -n 3p signer/tls.key)\" .";
     assert_eq!(deployment.workspace.run_script("bob", script).unwrap(), "./signer/tls.key\n");
     deployment
@@ -148,14 +149,8 @@ async fn share_reservations(deployment: &mut Deployment) {
     let third_replica = GUIDE.replace("-2", "-3").replace("111", "121").leak();
     deployment.run_blocks(third_replica, "Add a replica");
     deployment.run_blocks_twice(GUIDE, "Share reservations");
-    let script =
-        "nestsig witness --config witness/config.toml > witness.log 2>&1 & echo $! > witness.pid";
-    deployment.workspace.run_script("bob-witness", script).unwrap();
-    let script = r#"kill $(cat signer-2.pid signer-3.pid)
-        for replica in signer signer-2 signer-3; do
-            while ps -L -o stat= "$(cat $replica.pid)" | grep -qv Z; do sleep 0.1; done
-            nestsig signer --config $replica/config.toml > $replica.log 2>&1 & echo $! > $replica.pid
-        done"#;
+    deployment.workspace.run_script("bob-witness", "nestsig process start witness").unwrap();
+    let script = "nestsig process restart signer signer-2 signer-3";
     deployment.workspace.run_script("bob", script).unwrap();
     for port in [9101, 9111, 9121] {
         let url = format!("http://{}:{port}/metrics", deployment.hosts["bob"]);

@@ -34,6 +34,7 @@ mod psbt_musig;
 mod replication;
 mod revocation;
 mod runbook;
+mod runbook_commands;
 mod session_history;
 mod signer_controls;
 mod support;

@@ -121,7 +121,7 @@ async fn owners_sign_replace_a_member_and_retire_the_old_tree() {
     let signer = ceremony.get_directory("alice", "signer.alice");
     let pin = "ab".repeat(32);
     let script = format!(
-        "kill -KILL $(cat {signer}/process.pid); rm {signer}/process.pid
+        "kill -KILL $(cat {signer}.pid); rm {signer}.pid
         mkdir -p ../host/hosts; mv hosts/{} ../host/hosts/; cd ../host
         nestsig certificate revoke --dir {signer} --pin {pin}\n{}",
         ceremony.hosts["alice"],
@@ -202,7 +202,7 @@ async fn added_replica_and_restored_signer_follow_the_manifest() {
     ceremony.run_script("bob", &format!("mv away {signer}"));
     ceremony.run_steps(0..5);
     let client = ceremony.connect_and_sign("custody").await;
-    ceremony.run_script("bob", &format!("kill -KILL $(cat {signer}/process.pid)"));
+    ceremony.run_script("bob", &format!("kill -KILL $(cat {signer}.pid)"));
     wait_until_signing(&client, "custody").await;
 
     // A third replica adds [replication] to the others, for which they must have no common witness.
@@ -261,7 +261,7 @@ async fn replicated_tree_takes_three_commands_per_owner() {
     let channel_client = Client::connect(&cluster.unwrap()).await.unwrap();
     reserve_nonce(&channel_client, "shared", "custody", 1).await;
     let hosts = ceremony.hosts.iter().filter(|(name, _)| name.ends_with("-x"));
-    let pid_files = Vec::from_iter(hosts.map(|(_, host)| format!("*/hosts/{host}/*/process.pid")));
+    let pid_files = Vec::from_iter(hosts.map(|(_, host)| format!("*/hosts/{host}/*.pid")));
     assert_eq!(pid_files.len(), 16);
     ceremony.run_script(".", &format!("kill -KILL $(cat {})", pid_files.join(" ")));
     wait_until_signing(&client, "custody").await;

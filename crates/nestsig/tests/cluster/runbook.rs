@@ -41,11 +41,13 @@ async fn start_deployment() -> (Deployment, Client) {
     (deployment, client)
 }
 
-async fn assert_repeat_keeps_records(deployment: &mut Deployment, heading: &str) {
+async fn assert_repeat_keeps_records(deployment: &mut Deployment, headings: &[&str]) {
     let request = build_request("custody");
     let session =
         sign_and_verify(&connect_when_signing(deployment, "custody").await, &request).await;
-    deployment.repeat_blocks(RUNBOOK, heading);
+    for heading in headings {
+        deployment.repeat_blocks(RUNBOOK, heading);
+    }
     let client = connect_when_signing(deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
 }
@@ -105,7 +107,8 @@ async fn owners_replace_the_coordinator_and_a_signer_from_backups() {
     deployment.run_blocks(RUNBOOK, "What to back up");
     sign_and_verify(&client, &build_request("custody")).await;
 
-    let output = deployment.run_blocks_twice(RUNBOOK, "A compromised coordinator");
+    deployment.run_blocks_twice(RUNBOOK, "A compromised coordinator");
+    let output = deployment.run_blocks_twice(RUNBOOK, "A lost store");
     declare_repeated_erasures(&deployment, &output).await;
     let client = connect_when_signing(&deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
@@ -114,11 +117,14 @@ async fn owners_replace_the_coordinator_and_a_signer_from_backups() {
     let old_identity =
         nestsig_tls::read_identity(&deployment.workspace.join("public/coordinator.crt"));
     assert_eq!(config.unwrap().tls.revoked_keys, [HexBytes(old_identity.unwrap().pin)]);
-    assert_repeat_keeps_records(&mut deployment, "A compromised coordinator").await;
+    assert_repeat_keeps_records(&mut deployment, &["A compromised coordinator", "A lost store"])
+        .await;
 
     deployment.run_blocks_twice(RUNBOOK, "Replacing a signer");
-    let client = connect_when_signing(&deployment, "custody-2").await;
-    sign_and_verify(&client, &build_request("custody")).await;
+    deployment.run_blocks_twice(GUIDE, "Add a tree");
+    connect_when_signing(&deployment, "treasury").await;
+    sign_and_verify(&connect_when_signing(&deployment, "custody").await, &build_request("custody"))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -133,7 +139,7 @@ async fn operator_replaces_a_lost_store() {
     declare_repeated_erasures(&deployment, &output).await;
     let client = connect_when_signing(&deployment, "custody").await;
     assert_eq!(sign_and_verify(&client, &request).await, session);
-    assert_repeat_keeps_records(&mut deployment, "A lost store").await;
+    assert_repeat_keeps_records(&mut deployment, &["A lost store"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -142,10 +148,10 @@ async fn second_move_of_a_store_does_not_link_the_first_copy() {
     deployment.run_blocks(RUNBOOK, "What to back up");
     deployment.run_blocks(RUNBOOK, "A full disk");
     deployment.run_blocks(RUNBOOK, "A lost store");
-    assert_repeat_keeps_records(&mut deployment, "A full disk").await;
+    assert_repeat_keeps_records(&mut deployment, &["A full disk"]).await;
 
     deployment.workspace.run_script("operator", "rm coordinator/store").unwrap();
-    deployment.repeat_blocks(RUNBOOK, "A full disk");
+    deployment.repeat_blocks(RUNBOOK.replace("--retry 60", "--retry 1").leak(), "A full disk");
     assert!(!deployment.workspace.join("operator/coordinator/store").exists());
 }
 

@@ -10,10 +10,12 @@ use nestsig_ceremony::{
 use nestsig_config::Address;
 
 use super::options::{ProtectionOptions, read_descriptors};
-use crate::commands::{print_line, print_warning};
+use crate::commands::{backup_set, print_line, print_warning};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Back up the directories of nodes and clients, and keep the earlier backups. It can be repeated.
+    Save(backup_set::Arguments),
     /// Write a signer's key, configuration, enrollments and TLS identity to a new encrypted file.
     Create(CreateArguments),
     /// Create a signer's directory from a backup, to replace the original.
@@ -84,6 +86,7 @@ pub(crate) struct BackupOptions {
 pub(crate) fn run(command: Command) -> Result<()> {
     let is_replica = matches!(command, Command::Replicate(_));
     match command {
+        Command::Save(arguments) => backup_set::run(&arguments),
         Command::Create(arguments) => create_backup(arguments),
         Command::Restore(arguments) | Command::Replicate(arguments) => {
             let RestoreArguments {

@@ -19,11 +19,14 @@ pub(crate) enum Command {
         /// For a coordinator, a DNS name or IP address in clients' URLs. Repeatable. [default: those in the installed certificate]
         #[arg(long = "host", value_name = "HOST")]
         hosts: Vec<String>,
-        /// Also rotate the TLS key. Fails while an earlier new key is pending. For a witness this changes the pin in its signers' files.
+        /// Also rotate the TLS key. The new key waits in tls.next.key, and this fails while that file exists. For a witness this changes the pin in its signers' files.
         #[arg(long)]
         new_key: bool,
     },
     /// Check a certificate and copy it to the configured path. A new key replaces the old one. A running node loads it within seconds.
+    ///
+    /// It deletes the old key and prints its pin. If it is interrupted, the node still starts. Repeat it
+    /// then, because tls.key may hold both keys, of which other programs read the first.
     Install {
         /// The node's or client's directory.
         #[arg(long = "dir", value_name = "DIR")]
@@ -39,6 +42,10 @@ pub(crate) enum Command {
         peer_ca: Option<PathBuf>,
     },
     /// Stop trusting a peer's TLS key, and print its pin. On SIGHUP, a node closes its connections.
+    ///
+    /// It edits every configuration (*.toml), cluster file (*.json) and approver's revoked-keys.txt in
+    /// DIR, and fails if there is none. An invalid file fails it too, after the others have changed.
+    /// A CA's key covers everything below it.
     Revoke {
         /// The directory of the node or client that must reject the key.
         #[arg(long = "dir", value_name = "DIR")]

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nestsig_ceremony::{Descriptor, NodeDirectory, defaults, file_names};
+use nestsig_ceremony::{Descriptor, NodeDirectory, RestoreOptions, defaults, file_names};
 use nestsig_client::{ClusterFile, CoordinatorUrls};
 use nestsig_config::{
     Address, CallKind, ClientConfig, FormatVersion, HexBytes, Name, NodeConfig, PolicyConfig,
@@ -12,7 +12,7 @@ use nestsig_config::{
 };
 
 use super::options::{ProtectionOptions, read_descriptors};
-use crate::commands::print_line;
+use crate::commands::{print_line, print_warning};
 
 const CLIENT_CALLS: [CallKind; 4] =
     [CallKind::GetKey, CallKind::Sign, CallKind::GetSession, CallKind::Status];
@@ -47,7 +47,11 @@ pub(crate) enum Command {
         #[arg(long)]
         policy: InitialPolicy,
     },
+    /// A further replica of a signer, with a TLS key and witnesses of its own. It can be repeated.
+    Replica(ReplicaArguments),
     /// A signer that implements the signer interface itself, and keeps its secret key.
+    ///
+    /// After `enroll` and `certificate install`, give it the directory's enrollments.jsonl and TLS files.
     Device {
         #[command(flatten)]
         identity: IdentityOptions,
@@ -103,6 +107,26 @@ pub(crate) enum Command {
         #[arg(long = "http-address", value_name = "HOST:PORT", required = true)]
         http_addresses: Vec<Address>,
     },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ReplicaArguments {
+    /// The directory to create.
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: NodeDirectory,
+    /// The directory of an existing replica. Its descriptor.toml gets the new address too.
+    #[arg(long = "from", value_name = "DIR")]
+    original: NodeDirectory,
+    #[command(flatten)]
+    link: LinkOptions,
+    /// The plain HTTP address of /metrics, /health and /ready [default: that of the existing replica]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    #[command(flatten)]
+    protection: ProtectionOptions,
+    /// The descriptor of a witness to pin. Repeatable.
+    #[arg(long = "witness", value_name = "FILE", required = true)]
+    witnesses: Vec<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -200,6 +224,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             ))?;
             node.identity
         }
+        Command::Replica(arguments) => return initialize_replica(arguments),
         Command::Device { identity, public_key: key, addresses } => {
             let (version, name) = (FormatVersion, identity.name.clone());
             identity.directory.initialize_device(&Descriptor { version, name, key, addresses })?;
@@ -239,13 +264,36 @@ pub(crate) fn run(command: Command) -> Result<()> {
             identity
         }
     };
+    print_public_files(&identity.directory)
+}
+
+fn print_public_files(directory: &NodeDirectory) -> Result<()> {
     for file_name in [file_names::TLS_REQUEST, file_names::DESCRIPTOR] {
-        let path = identity.directory.join(file_name);
+        let path = directory.join(file_name);
         if path.exists() {
             print_line(format!("public file: {}", path.display()))?;
         }
     }
     Ok(())
+}
+
+fn initialize_replica(arguments: ReplicaArguments) -> Result<()> {
+    let ReplicaArguments { directory, original, link, metrics_listen, protection, witnesses } =
+        arguments;
+    let listen = Some(link.get_listen_address()?);
+    let [address] =
+        link.addresses.try_into().ok().context("a replica has exactly one --address")?;
+    let options = RestoreOptions {
+        witnesses: read_descriptors(&witnesses)?,
+        protection: protection.prepare_protection()?,
+        is_replica: true,
+        listen,
+        address: Some(address),
+        lost_addresses: Vec::new(),
+        metrics_listen,
+    };
+    directory.initialize_replica(&original, &options)?.into_iter().for_each(print_warning);
+    print_public_files(&directory)
 }
 
 fn initialize_client(

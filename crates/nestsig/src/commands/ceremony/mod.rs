@@ -34,7 +34,7 @@ pub(crate) enum Command {
     /// Create a key for a subtree's own auditor, or open a failure report with it.
     #[command(subcommand)]
     Audit(audit::Command),
-    /// Back up a signer, restore it, or provision a replica.
+    /// Back up any node, or restore a signer.
     #[command(subcommand)]
     Backup(backup::Command),
 }

@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 #[group(required = true, multiple = false)]
 pub(crate) struct ProtectionOptions {
     /// Encrypt the signer's key with the passphrase on this file's first line.
+    ///
+    /// The passphrase is normalized to Unicode NFC, and costs each start 256 MiB for about a second.
     #[arg(long, value_name = "FILE")]
     passphrase_file: Option<PathBuf>,
     /// Encrypt the signer's key to the age identity in this file, which is created if absent.

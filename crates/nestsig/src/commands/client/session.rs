@@ -7,6 +7,9 @@ pub(crate) enum Command {
     /// Print the recorded outcome of a session. `sign --recorded-only` also verifies it.
     Get(Arguments),
     /// Print the recorded sessions of a tree, oldest first: time, channel, outcome, duration, message ID, client and ID.
+    ///
+    /// It exits with 1 if it has skipped a damaged or withheld record. With --json, the fields are those
+    /// of `SessionDetails` in coordinator.proto.
     List(history::ListArguments),
     /// Print how long a recorded session took, its attempts, and the node that it waited for longest.
     Explain(Arguments),

@@ -19,8 +19,15 @@ const LOG_FILE: &str = "process.log";
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Run a whole cluster on loopback until SIGINT or SIGTERM.
+    ///
+    /// It uses ports from 10240 to 32767, and a second signal kills the processes. Each has a process.log
+    /// in its directory. Above 400 groups, groups share processes. A later run may have more trees or
+    /// other replica counts, and rewrites the configurations.
     Up(up::Arguments),
     /// Write one relocatable directory per host for a cluster on several machines.
+    ///
+    /// To spread shared reservations over three sites, list the hosts so that the sites alternate. A host's
+    /// start.sh needs nestsig on PATH or in NESTSIG, and creates no store while the file store-created exists.
     Layout(layout::Arguments),
     /// Make a signer or group slow or faulty, until `clear` or a restart.
     #[cfg(feature = "fault-injection")]

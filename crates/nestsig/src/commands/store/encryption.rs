@@ -11,9 +11,9 @@ use crate::commands::print_warning;
 const DEFAULT_IDENTITY_FILE_NAME: &str = "backup.key";
 
 #[derive(clap::Args)]
-pub(super) struct EncryptionOptions {
-    /// Encrypt to the age identity in this file, which is created if absent [default: backup.key beside
-    /// --config or --directory].
+pub(crate) struct EncryptionOptions {
+    /// Encrypt the records to the age identity in this file, which is created if absent [default: backup.key
+    /// beside the configuration file, or beside --directory].
     #[arg(long, value_name = "FILE")]
     identity_file: Option<PathBuf>,
     /// Write the signatures in plaintext, for a program that encrypts the file itself.
@@ -22,13 +22,9 @@ pub(super) struct EncryptionOptions {
 }
 
 impl EncryptionOptions {
-    /// Returns the identity file, which is beside `source_path` by default. No new key can read an encrypted `base`.
-    pub(super) fn prepare_identity_file(
-        &self,
-        source_path: &Path,
-        base: Option<&Path>,
-    ) -> Result<Option<PathBuf>> {
-        let path = match &self.identity_file {
+    /// Returns the identity file, which is beside `source_path` by default.
+    pub(crate) fn get_identity_path(&self, source_path: &Path) -> Result<Option<PathBuf>> {
+        Ok(Some(match &self.identity_file {
             _ if self.unencrypted => return Ok(None),
             Some(path) => path.clone(),
             // The path of a directory may end in `..`.
@@ -36,7 +32,16 @@ impl EncryptionOptions {
                 source_path.canonicalize()?.with_file_name(DEFAULT_IDENTITY_FILE_NAME)
             }
             None => source_path.with_file_name(DEFAULT_IDENTITY_FILE_NAME),
-        };
+        }))
+    }
+
+    /// Also creates the identity file if it is absent. No new key can read an encrypted `base`.
+    pub(super) fn prepare_identity_file(
+        &self,
+        source_path: &Path,
+        base: Option<&Path>,
+    ) -> Result<Option<PathBuf>> {
+        let Some(path) = self.get_identity_path(source_path)? else { return Ok(None) };
         if !path.exists() {
             if let Some(base) = base {
                 ensure!(

@@ -1,7 +1,7 @@
 //! The commands that create a store or accept a loss. Only the latter moves the witnesses to another history.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -20,6 +20,7 @@ use nestsig_store_postgres::PostgresStore;
 use nestsig_store_rocksdb::{RocksConfig, RocksStore};
 
 use super::replication::START_ADVICE;
+use crate::commands::paths::normalize_path;
 use crate::commands::print_line;
 
 /// Beyond this, a cutoff that the operator has not chosen comes from a wrong clock.
@@ -29,7 +30,7 @@ const MAX_CUTOFF_LEAD_S: u64 = 600;
 pub(crate) struct RecoverArguments {
     /// A coordinator's configuration file.
     #[arg(long, value_name = "FILE")]
-    config: std::path::PathBuf,
+    pub(super) config: PathBuf,
     /// Confirm that the records which this store lacks are lost. Every ID that may have had one is closed.
     #[arg(long, required = true)]
     accept_data_loss: bool,
@@ -163,15 +164,30 @@ fn describe_recovery(Recovery { is_lossless, closure }: &Recovery) -> String {
 }
 
 /// Fails if root would leave files in the store that the coordinator's user cannot open.
-fn check_user(store: &StoreConfig) -> Result<()> {
-    if let StoreConfig::Embedded { directory, .. } | StoreConfig::Replicated { directory, .. } =
-        store
-        && nix::unistd::geteuid().is_root()
+pub(super) fn check_user(store: &StoreConfig) -> Result<()> {
+    get_local_directory(store).map_or(Ok(()), |directory| check_owner(&directory))
+}
+
+/// Fails if this process runs as root, and `directory` belongs to another user.
+pub(super) fn check_owner(directory: &Path) -> Result<()> {
+    if nix::unistd::geteuid().is_root()
         && let Ok(owner_id @ 1..) = directory.metadata().map(|metadata| metadata.uid())
     {
         bail!("{}: expected to run as its owner, user {owner_id}, got root", directory.display());
     }
     Ok(())
+}
+
+/// Returns the directory of an embedded or replicated store.
+pub(super) fn get_local_directory(store: &StoreConfig) -> Result<PathBuf> {
+    match store {
+        StoreConfig::Embedded { directory, .. } | StoreConfig::Replicated { directory, .. } => {
+            Ok(normalize_path(directory))
+        }
+        StoreConfig::Postgres { .. } => {
+            bail!("store.kind: expected \"embedded\" or \"replicated\", got \"postgres\"")
+        }
+    }
 }
 
 /// Creates the store of the new coordinator in `node_directory`, if it is an embedded one.

@@ -4,8 +4,11 @@ mod channels;
 mod coordinators;
 mod encryption;
 mod export;
+mod help;
 mod lifecycle;
+mod relocation;
 mod replication;
+mod reversion;
 mod upgrade;
 
 use std::path::{Path, PathBuf};
@@ -24,7 +27,7 @@ use nestsig_server::store_witnesses::collect_checkpoints;
 use nestsig_store::Entry;
 use nestsig_store_postgres::PostgresConfig;
 
-use self::encryption::EncryptionOptions;
+pub(crate) use self::encryption::EncryptionOptions;
 pub(crate) use self::lifecycle::{create_embedded_store, create_store};
 use crate::commands::{print_line, print_warning};
 
@@ -39,16 +42,25 @@ pub(crate) enum Command {
     },
     /// Continue with a store that may lack confirmed records. Stop the coordinators first, and leave the
     /// store's witnesses running. From a member of a replicated store, it creates a new replicated store.
+    #[command(after_long_help = help::RECOVER)]
     Recover(lifecycle::RecoverArguments),
     /// Give a stopped coordinator of an earlier release its store witnesses. It can be repeated.
     Upgrade(upgrade::Arguments),
     /// Write the records of a running or stopped coordinator to a new encrypted file.
+    #[command(after_long_help = help::BACKUP)]
     Backup(BackupArguments),
     /// Check that backup files are intact, and form a chain that `restore` accepts.
     Verify(InputOptions),
     /// Create a store from a backup. Sessions recorded after the backup are lost.
+    #[command(after_long_help = help::RESTORE)]
     Restore(RestoreArguments),
+    /// Replace a stopped coordinator's lost store by a backup, and run `recover` on that. The previous
+    /// directory is kept as DIRECTORY.lost. A repeat completes an interrupted run, and otherwise changes nothing.
+    Revert(reversion::Arguments),
+    /// Move a stopped coordinator's store to another volume, and leave a symbolic link. It can be repeated.
+    Move(relocation::Arguments),
     /// Print every record as one line of JSON, signatures included.
+    #[command(after_long_help = help::EXPORT)]
     Export {
         #[command(flatten)]
         source: Source,
@@ -57,6 +69,9 @@ pub(crate) enum Command {
         include_unverified_results: bool,
     },
     /// Print the channels of a tree that may still be open, as one line of JSON each.
+    ///
+    /// A channel whose `state` is `reserved` has a reserved nonce, so it is open. One that is `lost` or
+    /// `unreserved` has none, but its node has not released the last one. Retention removes those.
     Channels {
         #[command(flatten)]
         source: Source,
@@ -149,6 +164,8 @@ pub(crate) fn run(command: Command) -> Result<()> {
             print_line(format!("Verified {} records.", verify_backups(input)?))
         }
         Command::Restore(arguments) => run_restore(arguments),
+        Command::Revert(arguments) => reversion::revert_store(arguments),
+        Command::Move(arguments) => relocation::move_store(arguments),
         Command::Export { source, include_unverified_results } => {
             run_export(&source, include_unverified_results)
         }
@@ -212,6 +229,28 @@ fn run_backup(arguments: &BackupArguments) -> Result<()> {
         None => create_backup(directory, backup_output)?,
     };
     print_line(format!("Wrote {record_count} records to {}.", output.display()))
+}
+
+/// Returns the store's directory, and the entries beside it that `move` and `revert` create.
+pub(crate) fn list_store_paths(store: &StoreConfig) -> Result<Vec<PathBuf>> {
+    let directory = lifecycle::get_local_directory(store)?;
+    let suffixes = reversion::SUFFIXES.into_iter().chain([relocation::MOVED_SUFFIX]);
+    Ok(suffixes
+        .map(|suffix| directory.with_added_extension(suffix))
+        .chain([directory.clone()])
+        .collect())
+}
+
+/// Writes a full backup of the store that `config_path` names.
+pub(crate) fn back_up_records(
+    config_path: &Path,
+    output_path: &Path,
+    encryption: &EncryptionOptions,
+) -> Result<()> {
+    let source = wait_for_current_directory(config_path)?;
+    let identity_file = encryption.prepare_identity_file(config_path, None)?;
+    create_backup(source, BackupOutput { path: output_path.into(), identity_file })?;
+    Ok(())
 }
 
 fn run_export(source: &Source, includes_unverified_results: bool) -> Result<()> {

@@ -15,6 +15,8 @@ pub(super) const START_ADVICE: &str =
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// List the members of a replicated store.
+    ///
+    /// A member's state is `leader`, `follower`, `rejoining`, `catching_up` or `no_leader`.
     Members {
         #[command(flatten)]
         config: ConfigFile,
@@ -30,6 +32,8 @@ pub(crate) enum Command {
         member: NewMember,
     },
     /// Remove a member, running or not.
+    ///
+    /// A majority of the remaining voters must be `leader` or `follower` within 30 s.
     Remove {
         #[command(flatten)]
         config: ConfigFile,

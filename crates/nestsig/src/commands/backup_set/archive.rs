@@ -1,0 +1,64 @@
+//! Writes a running node's directory to a tar file.
+
+use std::fs::File;
+use std::io::{self, BufWriter, ErrorKind, Read};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tar::{Builder, Header};
+use walkdir::WalkDir;
+
+/// What an archive holds.
+pub(super) struct ArchiveContents {
+    /// The canonical path of the node's directory.
+    pub(super) directory: PathBuf,
+    /// The directory's name in the archive.
+    pub(super) name: PathBuf,
+    /// The entries to omit. Their parents are canonical.
+    pub(super) excluded_paths: Vec<PathBuf>,
+    /// Files outside `directory`, which are stored below `NAME.external`.
+    pub(super) external_files: Vec<PathBuf>,
+}
+
+impl ArchiveContents {
+    /// Creates and syncs `output_path`, with mode 0600.
+    pub(super) fn write_archive(&self, output_path: &Path) -> Result<()> {
+        let file = File::options().write(true).create_new(true).mode(0o600).open(output_path)?;
+        let mut builder = Builder::new(BufWriter::new(&file));
+        builder.follow_symlinks(false);
+        let entries = WalkDir::new(&self.directory).into_iter();
+        for entry in entries
+            .filter_entry(|entry| !self.excluded_paths.iter().any(|path| path == entry.path()))
+        {
+            let entry = entry?;
+            let name = self.name.join(entry.path().strip_prefix(&self.directory)?);
+            let result = match entry.file_type() {
+                kind if kind.is_file() => append_file(&mut builder, entry.path(), &name),
+                kind if kind.is_dir() || kind.is_symlink() => {
+                    builder.append_path_with_name(entry.path(), name)
+                }
+                _ => Ok(()),
+            };
+            result.with_context(|| entry.path().display().to_string())?;
+        }
+        for path in &self.external_files {
+            let name = self.name.with_added_extension("external");
+            append_file(&mut builder, path, &name.join(path.file_name().unwrap_or_default()))
+                .with_context(|| path.display().to_string())?;
+        }
+        builder.into_inner()?.into_inner().map_err(|error| error.into_error())?;
+        Ok(file.sync_all()?)
+    }
+}
+
+/// The node may append to `path` or delete it meanwhile. The entry has the size at its opening.
+fn append_file(builder: &mut Builder<impl io::Write>, path: &Path, name: &Path) -> io::Result<()> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let (metadata, mut header) = (file.metadata()?, Header::new_gnu());
+    header.set_metadata(&metadata);
+    builder.append_data(&mut header, name, file.chain(io::repeat(0)).take(metadata.len()))
+}
