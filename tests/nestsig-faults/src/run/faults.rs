@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::{Run, lock_mutex};
+use super::{Run, format_process_name, lock_mutex};
 use crate::history::{Fault, FaultKind};
 
 /// With replicas, this many signers and groups can have a fault at once.
@@ -111,8 +111,11 @@ impl Schedule<'_> {
             }
             _ => &[Kill, Restart, Pause, Slow],
         };
-        let is_selected =
-            |kind: &FaultKind| options.fault_kinds.is_empty() || options.fault_kinds.contains(kind);
+        let is_long_lived = options.long_lived.contains(&format_process_name(process));
+        let is_selected = |kind: &FaultKind| {
+            (options.fault_kinds.is_empty() || options.fault_kinds.contains(kind))
+                && (!is_long_lived || matches!(kind, Pause | Slow | Hold | Corrupt))
+        };
         kinds.iter().copied().filter(is_selected).collect()
     }
 
@@ -126,7 +129,10 @@ impl Schedule<'_> {
         let leader = if is_store_member { self.find_leader(process).await? } else { None };
         let replica =
             self.random.random_bool(0.25).then_some(leader).flatten().unwrap_or(process.replica);
-        let process = self.cluster.get_process(&process.name, replica)?;
+        let process = Some(self.cluster.get_process(&process.name, replica)?)
+            .filter(|leader| self.list_fault_kinds(leader).contains(&kind))
+            .unwrap_or(process);
+        let replica = process.replica;
         // This fails if the process has crashed, which a restart would hide.
         self.wait_until_ready(process).await?;
 

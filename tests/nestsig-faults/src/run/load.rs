@@ -122,13 +122,7 @@ impl<'a> Session<'a> {
                 let start_ms = (start_ms * 1000.0).floor() / 1000.0;
                 let call =
                     transport.send_scheduled_call(Call { start_ms, ..request.clone() }).await;
-                let is_on_time = call.error_code.is_none()
-                    && call.latency_ms <= transport.run.options.timeout_ms.into();
-                // Some IDs are too old on purpose. The check `retention` judges their answers.
-                if call.error_code.as_deref() != Some("expired") {
-                    let latency_ms = if is_on_time { call.latency_ms } else { f64::INFINITY };
-                    lock_mutex(&transport.run.latencies_ms).push(latency_ms);
-                }
+                self.record_latency(&call);
                 if call.error_code.as_deref() == Some("outcome_unknown") {
                     transport.send_call(&request, None).await;
                 }
@@ -163,6 +157,18 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Adds the first answer of a session to the figures of the current interval.
+    fn record_latency(&self, call: &Call) {
+        let run = &self.transport.run;
+        let is_on_time =
+            call.error_code.is_none() && call.latency_ms <= run.options.timeout_ms.into();
+        // Some IDs are too old on purpose. The check `retention` judges their answers.
+        if call.error_code.as_deref() != Some("expired") {
+            let latency_ms = if is_on_time { call.latency_ms } else { f64::INFINITY };
+            lock_mutex(&run.latencies_ms).push(latency_ms);
+        }
+    }
+
     /// Returns a counterparty call with a fresh nonce, and the counterparty's secret key and nonce.
     fn draw_counterparty(&mut self) -> (Call, Scalar, [Scalar; 2]) {
         let [secret_key, secret_nonce @ ..] =
@@ -194,21 +200,28 @@ impl<'a> Session<'a> {
         theirs.session_id += "-theirs";
         let (transport, (mut ours, secret_key, secret_nonce)) =
             (self.transport, self.draw_counterparty());
-        let Call { public_nonce, .. } = self.reserve_nonce(&mut ours).await;
-        transport.send_call(&theirs, None).await;
+        let reservation = self.reserve_nonce(&mut ours).await;
+        let public_nonce = reservation.public_nonce.clone();
+        self.record_latency(&transport.send_call(&theirs, None).await);
         if let Ok(session) =
             OuterSession::new(&transport.run.topology, &Call { public_nonce, ..ours.clone() })
         {
             let signature = session.sign_as_counterparty(secret_key, secret_nonce);
             ours.counterparty_partial_signature = Some(Hex(signature.to_bytes().to_vec()));
-            for _ in 0..MAX_COMMITMENT_CALL_COUNT {
+            for call_index in 0..MAX_COMMITMENT_CALL_COUNT {
                 let answer = transport.send_call(&ours, None).await;
+                if call_index == 0 {
+                    self.record_latency(&answer);
+                }
                 if !matches!(answer.error_code.as_deref(), Some("outcome_unknown" | "overloaded")) {
                     self.retry_failed_session(&answer, &ours).await;
                     break;
                 }
             }
             self.erase_session(&ours).await;
+        } else {
+            // The session cannot start without its reservation.
+            self.record_latency(&reservation);
         }
         self.erase_session(&theirs).await;
     }

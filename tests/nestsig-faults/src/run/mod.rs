@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use nestsig_client::Process;
 use nestsig_harness::Cluster;
 pub use options::RunOptions;
 use tokio_util::sync::CancellationToken;
@@ -33,7 +34,7 @@ struct Run {
     stop: CancellationToken,
     faults: Mutex<Vec<Fault>>,
     stalls: stalls::StallLog,
-    /// Of the main-job sessions since the last report line. Infinite if not signed in time.
+    /// Of the main-job and channel update sessions since the last report line. Infinite if not signed in time.
     latencies_ms: Mutex<Vec<f64>>,
 }
 
@@ -45,6 +46,10 @@ impl Run {
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn format_process_name(process: &Process) -> String {
+    format!("{}.{}", process.name, process.replica)
 }
 
 /// Runs a new cluster under load and faults until the duration ends or `stop` is cancelled, then
@@ -82,6 +87,14 @@ pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result
         Cluster::start_with_environment(&options.binary, &topology_text, &arguments, &environment)
             .await?,
     );
+    let process_names = Vec::from_iter(cluster.file().processes.iter().map(format_process_name));
+    for name in &options.long_lived {
+        ensure!(
+            process_names.contains(name),
+            "--long-lived: expected one of {}, got {name}",
+            process_names.join(", ")
+        );
+    }
     fs::copy(cluster.get_cluster_path(), output_directory.join("cluster.json"))?;
 
     let (start_time, start_unix_ms) =
@@ -137,7 +150,7 @@ pub async fn run_cluster(options: RunOptions, stop: CancellationToken) -> Result
         *report.fault_counts.entry(format!("{} {description}", role.as_str())).or_default() += 1;
     }
     for process in &cluster.file().processes {
-        let log_path = output_directory.join(format!("{}.{}.log", process.name, process.replica));
+        let log_path = output_directory.join(format_process_name(process) + ".log");
         fs::write(log_path, cluster.read_log(&process.name, process.replica)?)?;
     }
     fs::write(output_directory.join("report.json"), serde_json::to_vec_pretty(&report)?)?;

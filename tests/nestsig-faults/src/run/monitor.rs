@@ -9,9 +9,9 @@ use anyhow::Result;
 use nestsig_client::{Process, Role};
 use nestsig_harness::Cluster;
 
-use super::{Run, lock_mutex};
+use super::{Run, format_process_name, lock_mutex};
 
-/// The main-job sessions that ended in one interval. An infinite latency is `null` in JSON.
+/// The main-job and channel update sessions that ended in one interval. An infinite latency is `null` in JSON.
 #[derive(serde::Serialize)]
 struct Interval {
     end_s: u64,
@@ -25,6 +25,8 @@ struct Interval {
     total_fault_count: usize,
     /// The resident memory of each role's largest process.
     max_resident_mib: BTreeMap<Role, u64>,
+    /// The resident memory of each process of `--long-lived`.
+    long_lived_resident_mib: BTreeMap<String, u64>,
     load_average: Option<f64>,
 }
 
@@ -37,10 +39,16 @@ pub(super) async fn report_intervals(run: &Run, cluster: &Cluster) -> Result<()>
         latencies_ms.sort_unstable_by(f64::total_cmp);
         let get_percentile =
             |percent: usize| latencies_ms.get(latencies_ms.len() * percent / 100).copied();
-        let mut max_resident_mib = BTreeMap::new();
+        let (mut max_resident_mib, mut long_lived_resident_mib) =
+            (BTreeMap::new(), BTreeMap::new());
         for process in &cluster.file().processes {
+            let resident_mib = read_resident_mib(cluster, process).unwrap_or_default();
             let maximum = max_resident_mib.entry(process.role).or_default();
-            *maximum = read_resident_mib(cluster, process).unwrap_or_default().max(*maximum);
+            *maximum = resident_mib.max(*maximum);
+            let name = format_process_name(process);
+            if run.options.long_lived.contains(&name) {
+                long_lived_resident_mib.insert(name, resident_mib);
+            }
         }
         let load_text = fs::read_to_string("/proc/loadavg").unwrap_or_default();
         let line = serde_json::to_string(&Interval {
@@ -52,6 +60,7 @@ pub(super) async fn report_intervals(run: &Run, cluster: &Cluster) -> Result<()>
             max_ms: latencies_ms.last().copied(),
             total_fault_count: lock_mutex(&run.faults).len(),
             max_resident_mib,
+            long_lived_resident_mib,
             load_average: load_text.split(' ').next().and_then(|text| text.parse().ok()),
         })?;
         eprintln!("{line}");

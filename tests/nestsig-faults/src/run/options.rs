@@ -51,6 +51,9 @@ pub struct RunOptions {
     /// The kinds of fault [default: all]
     #[arg(long, value_delimiter = ',')]
     pub fault_kinds: Vec<FaultKind>,
+    /// Processes that get only faults without a restart, so that a memory leak accumulates.
+    #[arg(long, value_name = "NAME.REPLICA", value_delimiter = ',')]
+    pub long_lived: Vec<String>,
     /// The shortest fault.
     #[arg(long, default_value_t = 0)]
     pub min_fault_ms: u64,
