@@ -77,6 +77,7 @@ Reserved nonces, their quotas and their release.
 - [A repeated reservation returned a lost nonce](repeated-reservation-returns-lost-nonce.md)
 - [A replica that was added beside a device lost its reservations](replica-added-beside-device-loses-reservations.md)
 - [Reservations stayed on a replica that could not issue them](reservations-ignore-working-replica.md)
+- [Reservations kept returning to a slow replica](reservations-return-to-slow-replica.md)
 - [Reservations stay on a replica without its approver](reservations-stay-on-replica-without-approver.md)
 - [A restart beside a paused peer lost reservations](restart-beside-paused-peer-loses-reservations.md)
 - [A restarted coordinator records a live reservation as lost](restarted-coordinator-asks-sibling.md)

@@ -187,6 +187,33 @@ fn reservation_does_not_wait_for_a_paused_replica() {
     }
 }
 
+/// The slow replica misses heartbeats, but each of its delayed frames makes it healthy again.
+#[test]
+fn reservations_do_not_return_to_a_replica_that_has_stalled_them() {
+    for case @ (delay_ms, has_refusals) in [(250, false), (250, true), (400, false), (400, true)] {
+        let simulation =
+            &mut start_simulation(create_replicated_spec(2).with_replicas("team-1", 2));
+        simulation.run_for(Duration::from_secs(1));
+        if has_refusals {
+            // Each group's replicas fail one round, which their parent remembers.
+            simulation.inject_fault("team-1", 0, Fault::Pause);
+            simulation.execute_call(create_reservation_call("refused")).unwrap();
+            simulation.clear_faults("team-1", 0);
+            simulation.run_for(Duration::from_secs(1));
+        }
+        simulation.inject_fault("team", 0, Fault::SlowNetwork(Duration::from_millis(delay_ms)));
+        let mut count = 0;
+        let calls = simulation.run_load(80, Duration::from_secs(2), |simulation| {
+            count += 1;
+            simulation.submit_call(create_reservation_call(&format!("n{count}")), DEFAULT_TIMEOUT);
+        });
+        let entries = simulation.wait_for_calls(calls);
+        assert_answers(&entries, &["ok"], case);
+        let latency = find_max_latency(&entries);
+        assert!(latency < Duration::from_millis(300), "{case:?}: {latency:?}");
+    }
+}
+
 /// The sibling sees what it would after a restart of `desk-1`, so its answer can never show a loss.
 #[test]
 fn sibling_that_lacks_the_address_of_a_holder_finds_no_loss() {
