@@ -1,6 +1,9 @@
 //! Key derivation and a BIP-327 counterparty on libsecp256k1's MuSig2 module. They share no
 //! arithmetic with `nestsig-musig`, whose types serve only as containers here.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
+
 use hmac::{Hmac, KeyInit, Mac};
 use nestsig_config::Name;
 use nestsig_musig::{Counterparty, KeySelector, PartialSignature, PublicNonce, Taproot};
@@ -15,35 +18,54 @@ pub(crate) fn compute_tagged_hash(tag: &str, parts: &[&[u8]]) -> [u8; 32] {
     parts.iter().fold(hasher, Digest::chain_update).finalize().into()
 }
 
-/// The sorted keys of the children of a top node.
-pub(crate) struct ReferenceTree(Vec<PublicKey>);
+/// A top node. Deriving its keys for each answer would take a fifth of a run's time, so they are cached.
+pub(crate) struct ReferenceTree {
+    /// Sorted.
+    child_keys: Vec<PublicKey>,
+    aggregate: musig::KeyAggCache,
+    /// By channel.
+    funding_keys: RefCell<HashMap<u32, PublicKey>>,
+    /// By channel and counterparty key, without a tweak.
+    joint_aggregates: RefCell<HashMap<(u32, [u8; 33]), musig::KeyAggCache>>,
+}
 
 impl ReferenceTree {
     pub(crate) fn new(cluster: &Cluster, children: &[Name]) -> Self {
         let derive_key = |name: &Name| match cluster.get_children(name.as_str()) {
             [] => create_keypair(*cluster.derive_secret_key(name.as_str()).to_bytes()).public_key(),
-            children => aggregate_keys(&Self::new(cluster, children).0).agg_pk_full(),
+            children => Self::new(cluster, children).aggregate.agg_pk_full(),
         };
         let mut keys: Vec<_> = children.iter().map(derive_key).collect();
         keys.sort_by_key(PublicKey::serialize);
-        Self(keys)
+        let (funding_keys, joint_aggregates) = Default::default();
+        Self { aggregate: aggregate_keys(&keys), child_keys: keys, funding_keys, joint_aggregates }
     }
 
     pub(crate) fn derive_funding_key(&self, channel: u32) -> PublicKey {
-        let keys: Vec<_> = self.0.iter().flat_map(PublicKey::serialize).collect();
-        let secret =
-            compute_tagged_hash("nestsig/channel-participant", &[&keys, &channel.to_be_bytes()]);
-        aggregate_keys(&[&self.0[..], &[create_keypair(secret).public_key()]].concat())
-            .agg_pk_full()
+        *self.funding_keys.borrow_mut().entry(channel).or_insert_with(|| {
+            let keys: Vec<_> = self.child_keys.iter().flat_map(PublicKey::serialize).collect();
+            let secret = compute_tagged_hash(
+                "nestsig/channel-participant",
+                &[&keys, &channel.to_be_bytes()],
+            );
+            aggregate_keys(&[&self.child_keys[..], &[create_keypair(secret).public_key()]].concat())
+                .agg_pk_full()
+        })
+    }
+
+    fn aggregate_with_counterparty(&self, channel: u32, key: [u8; 33]) -> musig::KeyAggCache {
+        *self.joint_aggregates.borrow_mut().entry((channel, key)).or_insert_with(|| {
+            let key = PublicKey::from_byte_array_compressed(key).expect("the key is valid");
+            aggregate_keys(&[self.derive_funding_key(channel), key])
+        })
     }
 
     pub(crate) fn derive_root_key(&self, selector: &KeySelector) -> musig::KeyAggCache {
         let mut cache = match selector.counterparty.zip(selector.channel) {
             Some((counterparty, channel)) => {
-                let key = PublicKey::from_byte_array_compressed(counterparty.key.to_bytes());
-                aggregate_keys(&[self.derive_funding_key(channel), key.expect("the key is valid")])
+                self.aggregate_with_counterparty(channel, counterparty.key.to_bytes())
             }
-            None => aggregate_keys(&self.0),
+            None => self.aggregate,
         };
         if let (None, Some(channel)) = (selector.counterparty, selector.channel) {
             let chain_code = Sha256::digest("MuSig2MuSig2MuSig2");
