@@ -221,6 +221,23 @@ fn cordoned_signer_refuses_only_new_reservations() {
 }
 
 #[test]
+fn cordoned_signer_answers_an_assessment_with_at_risk() {
+    let mut network = Network::start();
+    let reserved = network.commit_nonce(true);
+    for (is_cordoned, expected) in [(true, NonceState::AtRisk), (false, NonceState::Live)] {
+        network.signer.set_cordoned(network.now, is_cordoned);
+        let RequestHeader { request_id, timeout, .. } = network.create_header();
+        network.send_records(&[ParentRecord::Assess {
+            request_id,
+            timeout,
+            nonce_id: reserved.id,
+        }]);
+        assert_eq!(network.get_reply(request_id), Some(Reply::State(expected)));
+        assert_eq!(network.query_nonce(reserved), Reply::State(NonceState::Live));
+    }
+}
+
+#[test]
 fn cordoned_signer_counts_a_kept_reply_until_its_cancellation() {
     let mut network = Network::start();
     let attempt_id = create_reservation_attempt(ClientTag::new(1), &[1; 32], 1);

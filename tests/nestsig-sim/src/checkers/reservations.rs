@@ -231,6 +231,8 @@ impl Simulation {
             .any(|id| self.cluster.spec.unannounced_nodes.contains(&self.processes[*id].name));
         let is_irreplaceable =
             |id: &&ProcessId| self.processes[**id].role == Role::Signer || lacks_capability;
+        let has_conflict =
+            holders.iter().any(|id| self.checkers.copies.has_conflict(*id, lifetime));
         holders.iter().filter(is_irreplaceable).any(|id| self.has_stopped_by(*id, *lifetime.end()))
             || holders.iter().any(|id| self.checkers.copies.has_detection(*id, lifetime))
             || self.checkers.faults.list_faults(lifetime).iter().any(|period| {
@@ -243,7 +245,8 @@ impl Simulation {
                     // A witness takes a lost or repeated frame, which TLS rules out, for a rollback. Its conflict
                     // erases the nonces of the other witnesses too.
                     Fault::UnreliableLinks => {
-                        period.name == WITNESS
+                        period.is_fault_of_any(witnesses)
+                            || period.name == WITNESS && has_conflict
                             || holder.is_some_and(|holder| holder.role == Role::Signer)
                     }
                     _ => false,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nestsig_records::records::ReservationRecord;
+use nestsig_wire::machine::Metric;
 
 use super::history::Period;
 use crate::Simulation;
@@ -13,20 +14,27 @@ use crate::process::ProcessId;
 /// Replica indexes of witnesses.
 pub(super) type WitnessSet = BTreeSet<usize>;
 
+fn find_active_index(metrics: &[Metric]) -> Option<usize> {
+    (metrics.iter().filter(|metric| metric.name == "signer_witness_active"))
+        .position(|gauge| gauge.value == 1.0)
+}
+
 impl Simulation {
     /// Returns the replica index of the witness through which the process `id` issues nonces.
     pub(crate) fn find_active_witness(&self, id: ProcessId) -> Option<usize> {
-        let metrics = self.processes[id].driver.as_ref()?.collect_metrics().into_iter();
-        metrics
-            .filter(|metric| metric.name == "signer_witness_active")
-            .position(|gauge| gauge.value == 1.0)
+        find_active_index(&self.processes[id].driver.as_ref()?.collect_metrics())
     }
 
-    pub(crate) fn record_active_witness(&mut self, id: ProcessId) {
-        if self.processes[id].role != Role::Signer {
+    /// Records the active witness and the conflicts of the process `id`. Call it after each of its steps.
+    pub(crate) fn record_witness_state(&mut self, id: ProcessId) {
+        let process = &self.processes[id];
+        if process.role != Role::Signer {
             return;
         }
-        let witness = self.find_active_witness(id);
+        let metrics = process.driver.as_ref().map(|driver| driver.collect_metrics());
+        let metrics = metrics.unwrap_or_default();
+        self.checkers.copies.record_conflict_count(self.now, id, &metrics);
+        let witness = find_active_index(&metrics);
         let changes = self.checkers.active_witnesses.entry(id).or_default();
         if changes.last().is_none_or(|(_, last)| *last != witness) {
             changes.push((self.now, witness));

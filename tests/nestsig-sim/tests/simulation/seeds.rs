@@ -5,7 +5,7 @@ use nestsig_sim::{Options, RecordShape, run_seed, run_seeds};
 /// A signer sends these only in states that the seeds rarely reach. Its own tests show each, such as
 /// `signer_can_fail_commits_in_every_way_that_a_group_does`.
 const RARE_SIGNER_SHAPES: [RecordShape; 20] = [
-    // `reservation_is_at_risk_while_its_only_holder_is_cordoned`
+    // `cordoned_signer_answers_an_assessment_with_at_risk`
     ("query", "at risk"),
     // `long_pause_of_the_only_witness_drops_requests_and_keeps_reserved_nonces`
     ("fetch", "silent"),

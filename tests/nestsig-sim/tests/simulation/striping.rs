@@ -141,11 +141,11 @@ fn unequally_slow_devices_share_the_load_with_few_hedges() {
     }
 }
 
-#[test]
-fn stripe_of_a_slow_host_moves_to_its_sibling_without_a_withdrawal() {
+/// The second replica of `leaf` has 70% of steal time, and needs `slow_record_cost_us` per record. Its stripe has
+/// 9,000 sessions per second.
+fn check_slow_host(slow_record_cost_us: u64, max_percent: usize) {
     let simulation = &mut start_chain(1);
-    // The second replica can sign 5,000 per second, and its stripe has 9,000.
-    for (replica, record_cost_us, steal_share) in [(0, 15, 0.0), (1, 30, 0.7)] {
+    for (replica, record_cost_us, steal_share) in [(0, 15, 0.0), (1, slow_record_cost_us, 0.7)] {
         let [frame_cost, record_cost, mean_steal_duration] =
             [20, record_cost_us, 6000].map(Duration::from_micros);
         let thread = IoThread { frame_cost, record_cost, steal_share, mean_steal_duration };
@@ -154,7 +154,7 @@ fn stripe_of_a_slow_host_moves_to_its_sibling_without_a_withdrawal() {
     run_sessions(simulation, "main", 18_000, 1200);
     assert_eq!(simulation.read_metric(COORDINATOR, "child_stripes:outer"), 2);
     let percent = measure_standby_share(simulation, 18_000, 200);
-    assert!(percent <= 25, "the slow replica signed {percent}%");
+    assert!(percent <= max_percent, "the slow replica signed {percent}%");
     let withdrawal_count = simulation.read_metric("inner", "withdrawals_total");
     run_sessions(simulation, "main", 18_000, 50);
     simulation.inject_fault("leaf", 0, Fault::Pause);
@@ -162,4 +162,16 @@ fn stripe_of_a_slow_host_moves_to_its_sibling_without_a_withdrawal() {
     simulation.clear_faults("leaf", 0);
     simulation.check_success(calls);
     assert_eq!(simulation.read_metric("inner", "withdrawals_total"), withdrawal_count);
+}
+
+#[test]
+fn stripe_of_a_slow_host_moves_to_its_sibling_without_a_withdrawal() {
+    // It can sign 5,000 per second.
+    check_slow_host(30, 25);
+}
+
+#[test]
+fn slow_host_that_barely_holds_its_stripe_sheds_a_part_without_a_withdrawal() {
+    // It can sign 10,000 per second, and keeps 50% unless it sheds.
+    check_slow_host(15, 40);
 }
