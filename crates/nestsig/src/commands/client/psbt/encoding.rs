@@ -65,7 +65,7 @@ impl VersionedPsbt {
         Self::parse(bytes)
     }
 
-    fn parse(mut bytes: Vec<u8>) -> Result<Self> {
+    pub(super) fn parse(mut bytes: Vec<u8>) -> Result<Self> {
         let is_binary = bytes.starts_with(MAGIC);
         if !is_binary {
             let text = String::from_utf8_lossy(&bytes);
