@@ -92,18 +92,25 @@ impl Simulation {
         let calls = Vec::from_iter(self.calls.iter().filter(|entry| {
             matches!(&entry.call, Call::GetNonce { nonce_id: id } | Call::Sign(SignCall { nonce_id: Some(id), .. }) if id == nonce_id)
         }));
+        let has_no_result = |entry: &CallEntry| match (&entry.call, &entry.result) {
+            (Call::Sign(_), None) => true,
+            (Call::Sign(call), Some(Err(error))) => match error.code {
+                ErrorCode::OutcomeUnknown | ErrorCode::Overloaded | ErrorCode::Failed => true,
+                ErrorCode::Conflict => self.is_erased_during_call(&call.session_id, entry),
+                _ => false,
+            },
+            _ => false,
+        };
         calls.iter().any(|first| {
-            matches!(
-                (&first.call, &first.result),
-                (
-                    Call::Sign(_),
-                    None | Some(Err(CallError {
-                        code: ErrorCode::OutcomeUnknown | ErrorCode::Overloaded | ErrorCode::Failed,
-                        ..
-                    }))
-                )
-            ) && calls.iter().any(|other| other.coordinator != first.coordinator)
+            has_no_result(first) && calls.iter().any(|other| other.coordinator != first.coordinator)
         })
+    }
+
+    /// Returns whether an erasure has occupied `session_id` after the start of the call `entry`.
+    fn is_erased_during_call(&self, session_id: &str, entry: &CallEntry) -> bool {
+        let record = self.store.read_record::<SessionRecord>(session_id, self.now);
+        record.is_some_and(|record| matches!(record.outcome, SessionOutcome::ErasedUnused))
+            && self.store.find_creation_time::<SessionRecord>(session_id) > Some(entry.submitted_at)
     }
 
     /// Returns whether requests that differ in what binds a nonce have named `nonce_id` by `time`.
