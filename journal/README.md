@@ -141,6 +141,7 @@ After adding an entry, run `python3 journal/index_bugs.py`.
 |---|---|
 | [cost-of-bug-fixes](cost-of-bug-fixes.md) | Latency and CPU against `8f30687` |
 | [document-contradictions](document-contradictions.md) | Statements that disagreed, and which one holds |
+| [manual-for-developers](manual-for-developers.md) | A manual divided by reader, its word counts, and how its facts were kept |
 | [manual-for-operators](manual-for-operators.md) | Commands in place of the runbook's scripts, and where the manual's details went |
 | [release-history](release-history.md) | Every change of each release |
 | [open-leads](open-leads.md) | Suspicions that are still to be tried |
