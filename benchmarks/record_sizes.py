@@ -1,5 +1,9 @@
 #!/usr/bin/env python3
-"""Prints the bytes of table files per session and per erased channel update, after a purge."""
+"""Prints the bytes of table files per session and per erased channel update, after a purge.
+
+An update is a reservation and two counterparty sessions. Until its erasure, each session takes
+about 210 bytes more. With several coordinators, one with a reserved nonce stores its ID once more.
+"""
 
 from __future__ import annotations
 
