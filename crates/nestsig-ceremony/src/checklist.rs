@@ -14,6 +14,9 @@ use crate::{Descriptor, file_names};
 const CHANNEL_CALLS: [CallKind; 4] =
     [CallKind::GetKey, CallKind::GetSession, CallKind::Counterparty, CallKind::Erase];
 
+pub(crate) const UNGUARDED_TREE_RISK: &str =
+    "nobody examines the messages, and a compromised client or coordinator can take all funds";
+
 fn list_unmet_items<const N: usize>(items: [(bool, &str); N]) -> Vec<String> {
     let unmet = items.into_iter().filter(|(is_unmet, _)| *is_unmet);
     unmet.map(|(_, text)| format!("checklist: {text}")).collect()
@@ -86,7 +89,6 @@ pub(crate) fn list_trees(config: &SignerConfig, enrollments: Vec<Enrollment>) ->
 
 /// Returns a warning if one of `trees` has no signer whose checked replicas all have an approver.
 pub fn review_trees(trees: &[EnrolledTree]) -> Option<String> {
-    const MAX_NAME_COUNT: usize = 10;
     let unguarded = trees.iter().filter(|tree| !tree.has_approver);
     let unguarded_signers: HashSet<_> =
         unguarded.map(|tree| (&tree.top_keys, &tree.signer)).collect();
@@ -94,18 +96,23 @@ pub fn review_trees(trees: &[EnrolledTree]) -> Option<String> {
         trees.iter().filter(|tree| !unguarded_signers.contains(&(&tree.top_keys, &tree.signer)));
     let guarded_keys: HashSet<_> = guarded.map(|tree| &tree.top_keys).collect();
     let unguarded = trees.iter().filter(|tree| !guarded_keys.contains(&tree.top_keys));
-    let names = BTreeSet::from_iter(unguarded.map(|tree| format!("`{}`", tree.name)));
+    let names = format_tree_names(unguarded.map(|tree| &tree.name))?;
+    Some(format!(
+        "checklist: no checked signer has an approver for {names}. Unless another signer has one, \
+         {UNGUARDED_TREE_RISK}"
+    ))
+}
+
+/// Returns the first few distinct names, or `None` if there is none.
+pub(crate) fn format_tree_names<'a>(names: impl Iterator<Item = &'a Name>) -> Option<String> {
+    const MAX_NAME_COUNT: usize = 10;
+    let names = BTreeSet::from_iter(names.map(|name| format!("`{name}`")));
     let count = names.len();
     let mut names = Vec::from_iter(names.into_iter().take(MAX_NAME_COUNT)).join(", ");
     if count > MAX_NAME_COUNT {
         names += &format!(" and {} more", count - MAX_NAME_COUNT);
     }
-    (count > 0).then(|| {
-        format!(
-            "checklist: no checked signer has an approver for {names}. Unless another signer has \
-             one, nobody examines the messages, and a compromised client or coordinator can take all funds"
-        )
-    })
+    (count > 0).then_some(names)
 }
 
 pub(crate) fn review_coordinator(config: &CoordinatorConfig) -> Vec<String> {

@@ -18,6 +18,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [The backup of a group's directory failed while it signed](backup-block-fails-with-new-bookmark.md)
 - [A blocked audit log hung a coordinator's calls](blocked-audit-log-hangs-calls.md)
 - [A signer's blocked audit log raised no alert](blocked-signer-audit-log-raises-no-alert.md)
+- [The ceremony replaced a tree's key, and said nothing of approvers](ceremony-changes-tree-key.md)
 - [A changed approver lost reserved nonces](changed-approver-loses-reserved-nonces.md)
 - [Clients used a TLS key that all users could read](clients-accept-world-readable-key.md)
 - [A clock step or pause loses reserved nonces](clock-step-loses-reserved-nonces.md)

@@ -13,7 +13,7 @@ use super::generate::Generator;
 use super::manifest::Instance;
 use super::merge::{Change, apply_changes, list_changes, parse_fields};
 use crate::defaults::STORE_DIRECTORY;
-use crate::file_names::{CA_CERTIFICATE, CEREMONY_STATE, CONFIG, TLS_CERTIFICATE};
+use crate::file_names::{CA_CERTIFICATE, CEREMONY_STATE, CONFIG, ENROLLMENTS, TLS_CERTIFICATE};
 use crate::{NewCertificate, NodeDirectory};
 
 /// What the ceremony keeps in an instance's directory.
@@ -63,6 +63,7 @@ pub(super) struct Installation {
     /// One line per field that changes in an existing file.
     pub(super) descriptions: Vec<String>,
     pub(super) needs_restart: bool,
+    pub(super) changes_enrollments: bool,
 }
 
 impl Installation {
@@ -84,6 +85,7 @@ impl Installation {
         state.creates_store &=
             !state.generated_files.is_empty() || !directory.join(STORE_DIRECTORY).exists();
         let (mut outputs, mut descriptions, mut needs_restart) = (Vec::new(), Vec::new(), false);
+        let mut changes_enrollments = false;
         for (file_name, new_text) in generator.generate_files(instance)? {
             let (path, new) = (directory.join(file_name), parse_fields(file_name, &new_text)?);
             let Some(base) = state.generated_files.insert(file_name.into(), new.clone()) else {
@@ -95,6 +97,7 @@ impl Installation {
                 let changes =
                     list_changes(file_name, &base, &parse_fields(file_name, &text)?, &new)?;
                 needs_restart |= file_name == CONFIG && !changes.iter().all(Change::is_reloadable);
+                changes_enrollments |= file_name == ENROLLMENTS && !changes.is_empty();
                 descriptions.extend(changes.iter().map(|change| {
                     let action = if change.value.is_null() { "remove" } else { "set" };
                     format!("{file_name}: {action} {}", change.path.join("."))
@@ -104,7 +107,14 @@ impl Installation {
             let merged = merge_file().with_context(|| format!("{}/{file_name}", instance.path))?;
             outputs.extend(merged.map(|text| (path, text)));
         }
-        Ok(Some(Self { directory, state, outputs, descriptions, needs_restart }))
+        Ok(Some(Self {
+            directory,
+            state,
+            outputs,
+            descriptions,
+            needs_restart,
+            changes_enrollments,
+        }))
     }
 
     /// The caller must have held the directory's lock since [`Self::plan`].

@@ -30,8 +30,8 @@ use self::exchange::{BUNDLE_FILE, Bundle, Issuance, Request, issue_bundle, read_
 use self::generate::Generator;
 use self::installation::{Installation, State};
 use self::manifest::{Deployment, Instance};
-use crate::file_names::CONFIG;
-use crate::{NodeDirectory, check_file};
+use crate::file_names::{CONFIG, ENROLLMENTS};
+use crate::{Invitation, NodeDirectory, check_file};
 
 /// One owner's part of the ceremony, in the directory of the manifest.
 pub struct GuidedCeremony {
@@ -191,7 +191,32 @@ impl GuidedCeremony {
     ) -> Result<Vec<(&Instance, Option<Installation>)>> {
         let plan =
             |instance| Ok((instance, Installation::plan(&self.root, instance, generator, bundle)?));
-        self.list_own_instances().map(plan).collect()
+        let installations = self.list_own_instances().map(plan).collect::<Result<_>>()?;
+        generator.invitations.iter().try_for_each(|invitation| self.check_tree_key(invitation))?;
+        Ok(installations)
+    }
+
+    fn get_invitation_path(&self, tree: &Name) -> PathBuf {
+        self.root.join(format!("{tree}.invitation"))
+    }
+
+    /// Fails if the tree had another key at an earlier installation. Wallets export their addresses
+    /// from its invitation, which stays here when the nodes' directories move to their hosts.
+    fn check_tree_key(&self, invitation: &Invitation) -> Result<()> {
+        let path = self.get_invitation_path(&invitation.tree);
+        if !path.exists() {
+            return Ok(());
+        }
+        let expected = files::read_toml::<Invitation>(&path)?.compute_tree_key()?.key();
+        let actual = invitation.compute_tree_key()?.key();
+        ensure!(
+            expected == actual,
+            "{} has the key {expected}, but {BUNDLE_FILE} gives {actual}. Either an owner has created \
+             new keys and must restore the earlier ones, or the members have changed: add the changed \
+             groups and trees under new names",
+            path.display()
+        );
+        Ok(())
     }
 
     fn review_bundle(&mut self, bundle: &Bundle) -> Result<()> {
@@ -214,6 +239,7 @@ impl GuidedCeremony {
             "Check the above. If every other owner has the same code, repeat this command with --confirm CODE.".into()
         });
         self.lines.extend(lines);
+        self.warnings.extend(review::review_policies(&self.deployment, &generator));
         Ok(())
     }
 
@@ -247,6 +273,15 @@ impl GuidedCeremony {
                 !installation.descriptions.is_empty(),
             );
             let needs_restart = installation.needs_restart;
+            let signer = self.deployment.manifest.signers.get(name);
+            if let Some((approver, _)) = signer.and_then(|signer| signer.policy.get_approver())
+                && installation.changes_enrollments
+                && instance.replica_index == 0
+            {
+                lines.push(format!(
+                    "Give {path}/{ENROLLMENTS} to the approver `{approver}` and send it SIGHUP, or it refuses new trees"
+                ));
+            }
             installation
                 .complete(instance, bundle, code, create_store)
                 .with_context(|| path.clone())?;
@@ -273,7 +308,7 @@ impl GuidedCeremony {
             }
         }
         for invitation in &generator.invitations {
-            let path = self.root.join(format!("{}.invitation", invitation.tree));
+            let path = self.get_invitation_path(&invitation.tree);
             files::replace_public_file(&path, files::encode_toml(invitation)?)?;
         }
         lines.push("Installed. Back up each signer: a lost key is lost funds.".into());

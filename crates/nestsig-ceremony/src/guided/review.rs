@@ -1,11 +1,14 @@
 //! What an owner sees before it confirms a bundle.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use nestsig_config::Name;
 use serde::Serialize;
 
 use super::generate::Generator;
-use super::manifest::{Deployment, Role, Settings};
+use super::manifest::{Deployment, Manifest, Role, Settings};
+use crate::checklist::{UNGUARDED_TREE_RISK, format_tree_names};
 use crate::edit::encode_item;
 
 /// Describes every tree, and each of `owner`'s nodes once.
@@ -78,6 +81,18 @@ pub(super) fn describe_deployment(
         lines.extend(details.into_iter().map(|detail| format!("  {detail}")));
     }
     Ok(lines)
+}
+
+/// Returns a warning if no signer of some tree has an approver.
+pub(super) fn review_policies(deployment: &Deployment, generator: &Generator) -> Option<String> {
+    let Manifest { signers, trees, .. } = &deployment.manifest;
+    let guarded_trees: HashSet<_> = (signers.iter())
+        .filter(|(_, signer)| signer.policy.get_approver().is_some())
+        .flat_map(|(name, _)| generator.get_memberships(name))
+        .map(|membership| &membership.invitation.tree)
+        .collect();
+    let names = format_tree_names(trees.keys().filter(|tree| !guarded_trees.contains(tree)))?;
+    Some(format!("checklist: no signer has an approver for {names}. So {UNGUARDED_TREE_RISK}"))
 }
 
 fn format_value(value: &impl Serialize) -> Result<String> {

@@ -370,6 +370,56 @@ fn change_of_a_key_or_of_an_edited_field_is_refused() {
 }
 
 #[test]
+fn tree_keeps_its_key_after_the_directories_have_moved() {
+    let mut ceremony = Ceremony::new(get_block("toml", 0));
+    ceremony.run_steps(0..4);
+    ceremony.run_script("alice", "mv hosts ../moved");
+    let invitation = ceremony.workspace.read_file("alice/custody.invitation");
+    let assert_refused = |ceremony: &Ceremony| {
+        let script = "cp ../public/ceremony.toml ../public/*.request .
+            nestsig ceremony next --owner operator || true; cp ceremony.bundle ../public";
+        ceremony.run_script("operator", script);
+        let copy_files = "cp ../public/ceremony.toml ../public/ceremony.bundle .";
+        ceremony.run_script("alice", copy_files);
+        // An owner without an earlier installation gets the code.
+        ceremony.run_script("bob", &format!("{copy_files}\n{}", get_block("sh", 2)));
+        for options in ["", "--confirm $(cat ../public/bob.code)"] {
+            ceremony.assert_refused("alice", options, "custody.invitation has the key");
+        }
+        assert_eq!(ceremony.workspace.read_file("alice/custody.invitation"), invitation);
+    };
+    // Bob repeats his first step in an empty directory, which creates other keys.
+    ceremony.run_script(".", "mv bob earlier-bob");
+    ceremony.run_script("bob", get_block("sh", 0));
+    assert_refused(&ceremony);
+    ceremony.edit_manifest("[\"bob\", \"carol\"]", "[\"bob\"]");
+    assert_refused(&ceremony);
+}
+
+#[test]
+fn owners_learn_which_trees_lack_an_approver_and_when_to_reload_one() {
+    let mut ceremony = Ceremony::new(get_block("toml", 0));
+    let review = |ceremony: &Ceremony| {
+        ceremony.run_steps(0..3);
+        ceremony.run_script("alice", "nestsig ceremony next --owner alice 2>&1")
+    };
+    assert!(review(&ceremony).contains("has an approver for `custody`."));
+    let approver = "kind = \"approver\", name = \"approver\", address = \"127.0.0.1:7500\"";
+    let carol = "owner = \"carol\"\npolicy = { kind = \"allow-all\"";
+    ceremony.edit_manifest(carol, &carol.replace("kind = \"allow-all\"", approver));
+    assert!(!review(&ceremony).contains("has an approver"));
+    assert!(!ceremony.run_steps(3..4).contains("the approver"));
+
+    // The new tree replaces the only signer with an approver.
+    ceremony.add_member();
+    assert!(review(&ceremony).contains("has an approver for `custody-2`."));
+    ceremony.edit_manifest("[\"bob\", \"dave\"]", "[\"carol\", \"dave\"]");
+    assert!(!review(&ceremony).contains("has an approver"));
+    let output = ceremony.run_steps(3..4);
+    assert_eq!(output.matches("enrollments.jsonl to the approver `approver`").count(), 1);
+}
+
+#[test]
 fn invalid_manifest_creates_no_key() {
     let manifest = get_block("toml", 0);
     let ceremony = Ceremony::new(manifest);
