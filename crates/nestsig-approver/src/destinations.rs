@@ -2,11 +2,13 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, ensure};
-use bitcoin::secp256k1::Secp256k1;
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::secp256k1::{All, Secp256k1};
 use bitcoin::{Address, Network, Script, ScriptBuf};
 use miniscript::descriptor::Wildcard;
+use miniscript::descriptor::checksum::desc_checksum;
 use miniscript::{Descriptor, DescriptorPublicKey, ForEachKey};
+use nestsig_musig::{GroupKey, PublicKey};
 use rayon::prelude::*;
 
 #[derive(Default)]
@@ -46,22 +48,76 @@ fn parse_address(text: &str, network: Network) -> Result<ScriptBuf> {
     Ok(address.require_network(network)?.script_pubkey())
 }
 
-fn expand_descriptor(text: &str, derivation_count: u32) -> Result<Vec<ScriptBuf>> {
-    let context = Secp256k1::new();
-    let (descriptor, secret_keys) =
-        Descriptor::<DescriptorPublicKey>::parse_descriptor(&context, text)?;
+/// Returns one descriptor per participant of a `tr(musig(...))`, each with that participant as its
+/// internal key, since `miniscript` has no `musig()`. Any other descriptor is returned as it is.
+fn split_participants(text: &str) -> Result<Vec<String>> {
+    let (body, checksum) =
+        text.split_once('#').map_or((text, None), |parts| (parts.0, Some(parts.1)));
+    let Some((keys, rest)) = body.strip_prefix("tr(musig(").and_then(|rest| rest.split_once(')'))
+    else {
+        return Ok(vec![text.into()]);
+    };
+    let expected = desc_checksum(body)?;
+    ensure!(checksum.is_none_or(|actual| actual == expected), "the checksum does not match");
+    ensure!(
+        rest.starts_with([',', ')']),
+        "musig()/i, a key derived from the aggregate, is not supported"
+    );
+    ensure!(keys.contains(','), "musig(): expected at least 2 participants, got 1");
+    Ok(keys.split(',').map(|key| format!("tr({key}{rest}")).collect())
+}
+
+/// Returns one descriptor per path of a `<..;..>`.
+fn parse_paths(
+    context: &Secp256k1<All>,
+    text: &str,
+) -> Result<Vec<Descriptor<DescriptorPublicKey>>> {
+    let (descriptor, secret_keys) = Descriptor::parse_descriptor(context, text)?;
     ensure!(secret_keys.is_empty(), "expected a descriptor without secret keys");
     // `derived_descriptor` would panic.
     ensure!(!descriptor.for_any_key(has_hardened_step), "a public key has no hardened children");
+    Ok(descriptor.into_single_descriptors()?)
+}
+
+fn expand_descriptor(text: &str, derivation_count: u32) -> Result<Vec<ScriptBuf>> {
+    let context = Secp256k1::new();
+    let participants = split_participants(text)?;
+    let participants = participants.iter().map(|text| parse_paths(&context, text));
+    let participants = participants.collect::<Result<Vec<_>>>()?;
+    let path_count = participants.iter().map(Vec::len).max().unwrap_or(0);
+    ensure!(
+        participants.iter().all(|paths| [1, path_count].contains(&paths.len())),
+        "musig(): expected equally many paths in each <..;..>"
+    );
     let mut scripts = Vec::new();
-    for descriptor in descriptor.into_single_descriptors()? {
-        let count = if descriptor.has_wildcard() { derivation_count } else { 1 };
-        let derived = (0..count).into_par_iter().map(|index| {
-            descriptor.derived_descriptor(&context, index).map(|derived| derived.script_pubkey())
+    for path_index in 0..path_count {
+        let descriptors =
+            Vec::from_iter(participants.iter().map(|paths| &paths[path_index % paths.len()]));
+        let has_wildcard = descriptors.iter().any(|descriptor| descriptor.has_wildcard());
+        let indexes = 0..if has_wildcard { derivation_count } else { 1 };
+        let derived = indexes.into_par_iter().map(|index| {
+            let derived =
+                descriptors.iter().map(|descriptor| descriptor.derived_descriptor(&context, index));
+            build_script(&derived.collect::<Result<Vec<_>, _>>()?)
         });
-        scripts.extend(derived.collect::<Result<Vec<_>, _>>()?);
+        scripts.extend(derived.collect::<Result<Vec<_>>>()?);
     }
     Ok(scripts)
+}
+
+/// Joins the results of [`split_participants`] at one index, by BIP-390's `KeyAgg` of the sorted keys.
+fn build_script(participants: &[Descriptor<bitcoin::PublicKey>]) -> Result<ScriptBuf> {
+    if let [descriptor] = participants {
+        return Ok(descriptor.script_pubkey());
+    }
+    let (mut keys, mut script_tree) = (Vec::new(), None);
+    for participant in participants {
+        let Descriptor::Tr(taproot) = participant else { bail!("musig(): expected tr()") };
+        keys.push(PublicKey::from_bytes(&taproot.internal_key().inner.serialize())?);
+        script_tree.clone_from(taproot.tap_tree());
+    }
+    let internal_key = bitcoin::PublicKey::from_slice(&GroupKey::new(keys)?.key().to_bytes())?;
+    Ok(Descriptor::new_tr(internal_key, script_tree)?.script_pubkey())
 }
 
 fn has_hardened_step(key: &DescriptorPublicKey) -> bool {

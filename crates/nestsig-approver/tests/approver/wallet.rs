@@ -1,7 +1,10 @@
 //! The rules of `[wallet]`, with a PSBT and with a summary.
 
+use bitcoin::bip32::{ChildNumber, Xpub};
 use bitcoin::hashes::{Hash, sha256};
+use bitcoin::secp256k1::Secp256k1;
 use bitcoin::{Psbt, TapSighashType};
+use miniscript::descriptor::checksum::desc_checksum;
 use nestsig_proto::v1::{ApproveRequest, Taproot};
 use serde_json::json;
 
@@ -210,4 +213,24 @@ async fn reload_applies_to_a_repeated_request() {
     fixture.edit_config("['*']", "[]");
     fixture.reload_policy();
     fixture.assert_refused(&request, "allowed_destinations").await;
+}
+
+#[tokio::test]
+async fn addresses_of_a_joint_descriptor_are_change() {
+    let xpub: Xpub = create_tree("other").to_xpub().parse().unwrap();
+    let funding_key = create_tree("main").derive_funding_key(900).unwrap();
+    let descriptor = format!("tr(musig([00000000/373h/900]{funding_key},{xpub}/<0;1>/*))");
+    let checksum = desc_checksum(&descriptor).unwrap();
+    let mut fixture = Fixture::create_files();
+    fixture.edit_config("change = [", &format!("change = ['{descriptor}#{checksum}', "));
+    fixture.restart_approver();
+    for (path, is_change) in [([0, 0], true), ([1, 9], true), ([1, 10], false), ([2, 0], false)] {
+        let child = xpub.derive_pub(&Secp256k1::new(), &path.map(ChildNumber::from)).unwrap();
+        let counterparty_key = child.public_key.serialize().into();
+        let output_key = Channel { counterparty_key, ..Channel::new(900) }.derive_output_key();
+        let inputs = vec![create_wallet_input("coin", 1_000)];
+        let request =
+            request_first_input(&create_psbt(inputs, vec![create_output(output_key, 900)]));
+        assert_eq!(fixture.decide_request(&request).await.is_ok(), is_change, "{path:?}");
+    }
 }
