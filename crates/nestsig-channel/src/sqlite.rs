@@ -9,17 +9,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use nestsig_client::delay_fork;
+use nestsig_sqlite::Database;
 use rusqlite::{Connection, ErrorCode};
 use tokio::sync::oneshot;
 
 use crate::{ChannelId, Storage, StorageError};
 
-/// The first write takes the lock, and the connection keeps it. `secure_delete` overwrites the
+/// The transaction takes the lock, and the connection keeps it. `secure_delete` overwrites the
 /// signatures of revoked commitments.
 const SCHEMA: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL;
     PRAGMA secure_delete = ON;
     BEGIN IMMEDIATE;
     CREATE TABLE IF NOT EXISTS nestsig_channels (channel INTEGER PRIMARY KEY, record BLOB NOT NULL);
@@ -42,10 +41,11 @@ pub struct SqliteStorage {
 }
 
 impl SqliteStorage {
-    /// Opens the file `path`, or creates it with access for its owner only.
+    /// Opens the file `path`, or creates it with access for its owner only. It fails for a copy of
+    /// an open or crashed file that lacks its `-wal` file.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
         let path = path.as_ref();
-        let connection = open_connection(path).map_err(|error| {
+        let database = open_database(path).map_err(|error| {
             match error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code) {
                 Some(ErrorCode::DatabaseBusy) => format!("{path:?} is in use by another signer"),
                 _ => format!("cannot open {path:?}: {error}"),
@@ -53,7 +53,7 @@ impl SqliteStorage {
         })?;
         let (sender, receiver) = mpsc::channel();
         let thread = std::thread::Builder::new().name("nestsig-sqlite".into());
-        let thread = thread.spawn(move || commit_batches(connection, &receiver))?;
+        let thread = thread.spawn(move || commit_batches(database, &receiver))?;
         Ok(Self { writer: Some((sender, thread)) })
     }
 
@@ -85,26 +85,25 @@ impl Drop for SqliteStorage {
     }
 }
 
-fn open_connection(path: &Path) -> Result<Connection, StorageError> {
+fn open_database(path: &Path) -> Result<Database, StorageError> {
     // An existing file is not opened here: closing any descriptor would drop the process's lock on it.
     match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
         Err(error) if error.kind() != std::io::ErrorKind::AlreadyExists => return Err(error.into()),
         _ => {}
     }
     let _guard = delay_fork();
-    // SQLite would read a relative path such as `:memory:` as a database without a file.
-    let connection = Connection::open(std::path::absolute(path)?)?;
-    connection.busy_timeout(Duration::ZERO)?;
-    connection.execute_batch(SCHEMA)?;
-    Ok(connection)
+    Database::open(path, |connection| {
+        connection.busy_timeout(Duration::ZERO)?;
+        Ok(connection.execute_batch(SCHEMA)?)
+    })
 }
 
-fn commit_batches(mut connection: Connection, receiver: &mpsc::Receiver<QueuedJob>) {
+fn commit_batches(mut database: Database, receiver: &mpsc::Receiver<QueuedJob>) {
     while let Ok(first) = receiver.recv() {
         let (jobs, error_senders): (Vec<_>, Vec<_>) =
             std::iter::once(first).chain(receiver.try_iter()).unzip();
         let _guard = delay_fork();
-        match commit_batch(&mut connection, jobs) {
+        match commit_batch(&mut database.connection, jobs) {
             Ok(replies) => replies.into_iter().for_each(|reply| reply()),
             Err(error) => {
                 error_senders.into_iter().for_each(|sender| drop(sender.send(error.to_string())));
@@ -112,7 +111,7 @@ fn commit_batches(mut connection: Connection, receiver: &mpsc::Receiver<QueuedJo
         }
     }
     let _guard = delay_fork();
-    drop(connection);
+    drop(database);
 }
 
 fn commit_batch(connection: &mut Connection, jobs: Vec<Job>) -> rusqlite::Result<Vec<Reply>> {
@@ -190,6 +189,28 @@ mod tests {
         let expected: Vec<_> = (0..200).step_by(2).map(|id| (id, vec![id as u8])).collect();
         assert_eq!(storage.load_records().await.unwrap(), expected);
         assert_eq!(storage.increment_counter().await.unwrap(), 200);
+    }
+
+    #[tokio::test]
+    async fn copy_of_an_open_file_is_refused_without_its_log() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |name| directory.path().join(name);
+        let copy_file = |source, target| std::fs::copy(get_path(source), get_path(target)).unwrap();
+        let storage = SqliteStorage::open(get_path("channels.db")).unwrap();
+        storage.write_record(7, Some(vec![1])).await.unwrap();
+        copy_file("channels.db", "copy.db");
+        for _ in 0..2 {
+            let error = SqliteStorage::open(get_path("copy.db")).err().unwrap();
+            assert!(error.to_string().contains("copy.db-wal"), "{error}");
+        }
+        copy_file("channels.db-wal", "copy.db-wal");
+        std::os::unix::fs::symlink(get_path("copy.db"), get_path("link.db")).unwrap();
+        drop(storage);
+        copy_file("channels.db", "closed.db");
+        for name in ["link.db", "closed.db"] {
+            let storage = SqliteStorage::open(get_path(name)).unwrap();
+            assert_eq!(storage.load_records().await.unwrap(), [(7, vec![1])]);
+        }
     }
 
     #[test]

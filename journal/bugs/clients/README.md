@@ -13,6 +13,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 ## Index
 
 - [An erasure that answered `not_found` erased a later signature](answered-erasure-erases-later-session.md)
+- [The approver rejected a joint wallet's descriptor](approver-rejects-joint-descriptor.md)
 - [The example approver's sighash types depended on the input count](approver-sighash-all-depends-on-input-count.md)
 - [A wrong clock freed the example approver's limit](approver-started-with-clock-behind-forgets-spends.md)
 - [The approver trusted a txid that an input could change](approver-trusts-malleable-txid.md)
@@ -50,6 +51,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [The example approver's limit did not hold](repeated-approval-leaves-limit-window.md)
 - [A caller's repeats all went to the coordinator that was cut off](repeats-stay-on-isolated-coordinator.md)
 - [A reused tree name made a pinned client discard true replies](reused-tree-name-blocks-pinned-release.md)
+- [A copy of a SQLite file opened as an older state](sqlite-copy-opens-as-older-state.md)
 - [`status` confuses reordered replicas](status-confuses-reordered-replicas.md)
 - [`status` showed one parent replica's view](status-hides-link-of-first-group-replica.md)
 - [Clients and commands gave unsafe results or wrong advice](unpinned-client-trusts-coordinator.md)

@@ -55,20 +55,28 @@ pub fn create_state(path: &Path) -> Result<()> {
 
 /// Reads the usage as of the latest write, which a running approver makes at least every 10 s.
 pub fn read_usage(path: &Path) -> Result<Usage> {
-    let result = open_connection(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
-        .and_then(|connection| Ok(read_totals(&connection)?.0));
-    result.with_context(|| format!("state_file {}", path.display()))
+    let read_file = || {
+        check_existence(path)?;
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY;
+        let connection = Connection::open_with_flags(std::path::absolute(path)?, flags)?;
+        check_format(&connection)?;
+        anyhow::Ok(read_totals(&connection)?.0)
+    };
+    read_file().with_context(|| format!("state_file {}", path.display()))
 }
 
-fn open_connection(path: &Path, flags: OpenFlags) -> Result<Connection> {
-    // An empty state would grant every limit again, and forget every channel's balance.
+/// An empty state would grant every limit again, and forget every channel's balance.
+fn check_existence(path: &Path) -> Result<()> {
     ensure!(path.try_exists()?, "it does not exist; a new approver needs `nestsig-approver init`");
-    let connection = Connection::open_with_flags(std::path::absolute(path)?, flags)?;
+    Ok(())
+}
+
+fn check_format(connection: &Connection) -> Result<()> {
     let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
     ensure!(read_pragma("application_id")? == APPLICATION_ID, "it is not an approver's state");
     let version = read_pragma("user_version")?;
     ensure!(version == FORMAT_VERSION, "expected format {FORMAT_VERSION}, got {version}");
-    Ok(connection)
+    Ok(())
 }
 
 fn read_unsigned(row: &Row, index: usize) -> rusqlite::Result<u64> {
@@ -99,8 +107,8 @@ fn read_totals(connection: &Connection) -> rusqlite::Result<(Usage, i64)> {
 }
 
 pub(super) struct Database {
-    connection: Connection,
-    /// Dropped after `connection`, since closing any descriptor of the file releases SQLite's locks.
+    file: nestsig_sqlite::Database,
+    /// Dropped after `file`, since closing any descriptor of the file releases SQLite's locks.
     _lock: File,
     opened_at: Instant,
     initial_clock_ms: i64,
@@ -109,7 +117,7 @@ pub(super) struct Database {
 impl Database {
     /// Fails while another approver has the file, under any path.
     pub(super) fn open(path: &Path) -> Result<Self> {
-        let connection = open_connection(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        check_existence(path)?;
         let lock = File::open(path)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
@@ -120,18 +128,17 @@ impl Database {
         // Each name would have a write-ahead log of its own.
         let link_count = lock.metadata()?.nlink();
         ensure!(link_count == 1, "it has {link_count} hard links, expected 1");
-        connection.execute_batch(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -131072",
-        )?;
-        let initial_clock_ms = read_totals(&connection)?.1;
-        Ok(Self { connection, _lock: lock, opened_at: Instant::now(), initial_clock_ms })
+        let file = nestsig_sqlite::Database::open(path, check_format)?;
+        file.connection.pragma_update(None, "cache_size", -131_072)?;
+        let initial_clock_ms = read_totals(&file.connection)?.1;
+        Ok(Self { file, _lock: lock, opened_at: Instant::now(), initial_clock_ms })
     }
 
     /// Starts a transaction, in which the charges of over 24 hours ago are deleted.
     pub(super) fn begin_batch(&mut self) -> rusqlite::Result<Batch<'_>> {
         let now_ms = self.initial_clock_ms + self.opened_at.elapsed().as_millis() as i64;
         let transaction =
-            self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            self.file.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let mut usage = read_totals(&transaction)?.0;
         let query = "DELETE FROM charges WHERE expires_at_ms < ? RETURNING *";
         for expired in transaction.prepare_cached(query)?.query_map([now_ms], read_amounts)? {

@@ -28,6 +28,10 @@ fn invalid_field_is_named() {
         &format!("tr({xpub}/*)#00000000"),
         &format!("tr({xpriv}/*)"),
         &xpriv,
+        &format!("tr(musig({xpub}/0,{xpub}/1))#00000000"),
+        &format!("tr(musig({xpub}/0,{xpub}/1)/0/*)"),
+        &format!("tr(musig({xpub}/<0;1>,{xpub}/<2;3;4>))"),
+        &format!("tr(musig({xpub}/0,{xpriv}/1))"),
     ] {
         let fixture = Fixture::create_files();
         fixture.edit_config(
@@ -68,6 +72,21 @@ fn invalid_line_is_named() {
         fixture.write_file(name, &text);
         assert_start_fails(&fixture, expected);
     }
+}
+
+#[tokio::test]
+async fn copy_of_an_open_state_is_refused_without_its_log() {
+    let (original, mut copy) = (Fixture::start(), Fixture::create_files());
+    let copy_file = |name| fs::copy(original.get_path(name), copy.get_path(name)).unwrap();
+    original.update_channel(&crate::requests::Channel::new(5), 0, 1_000_000).await;
+    copy_file("state.db");
+    assert_start_fails(&copy, "state.db-wal");
+    // A reader leaves an empty log.
+    copy.read_usage();
+    assert_start_fails(&copy, "state.db-wal");
+    copy_file("state.db-wal");
+    copy.restart_approver();
+    assert_eq!(copy.read_usage()["funding_count"], 1);
 }
 
 #[test]
