@@ -12,6 +12,7 @@ RocksDB, PostgreSQL, Raft and backups.
 
 ## Index
 
+- [A coordinator's archive held the key of earlier backups](archive-holds-earlier-backup-key.md)
 - [A backup called a healthy store corrupt](backup-calls-healthy-store-corrupt.md)
 - [Backups failed on ordinary file systems, passphrases and secrets](backup-files-and-passphrases.md)
 - [A follower with a blocked disk stopped retention](blocked-follower-stops-retention.md)

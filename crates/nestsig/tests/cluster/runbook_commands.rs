@@ -130,6 +130,15 @@ fn save_keeps_earlier_backups_and_omits_what_must_not_be_restored() {
     for omitted in ["coordinator/store", "backup.key", "incomplete"] {
         assert!(!output.contains(omitted), "{omitted}: {output}");
     }
+    // The default key still opens the earlier backups.
+    for options in ["--identity-file coordinator/other.key", "--unencrypted"] {
+        let script = format!(
+            "nestsig backup save --output-dir backup {options} coordinator; tar -tf backup/coordinator.tar
+            rm -f coordinator/other.key"
+        );
+        let output = run_as_operator(&deployment, &script);
+        assert!(!output.contains("backup.key") && !output.contains("other.key"), "{output}");
+    }
     let script =
         format!("[ -s witness/config.checkpoints ]; {SAVE} witness; tar -tf backup/witness.tar");
     let output = deployment.workspace.run_script("store-witness-1", &script).unwrap();

@@ -141,8 +141,8 @@ impl Arguments {
         let is_external = |path: &PathBuf| !path.starts_with(&contents.directory);
         contents.external_files =
             state_paths.iter().flat_map(|path| path.canonicalize()).filter(is_external).collect();
-        let identity_path = self.record_encryption.get_identity_path(config_path)?;
-        contents.excluded_paths.extend(identity_path.as_deref().map(canonicalize_parent));
+        let identity_paths = self.record_encryption.list_identity_paths(config_path);
+        contents.excluded_paths.extend(identity_paths.iter().map(|path| canonicalize_parent(path)));
         if matches!(config.store, StoreConfig::Postgres { .. }) {
             print_warning("the records are in PostgreSQL; back them up with its own tools");
             return Ok(Ok(()));

@@ -22,8 +22,14 @@ pub(crate) struct EncryptionOptions {
 }
 
 impl EncryptionOptions {
+    /// Returns the chosen identity file and the default one, which may open earlier backups.
+    pub(crate) fn list_identity_paths(&self, config_path: &Path) -> Vec<PathBuf> {
+        let default_path = config_path.with_file_name(DEFAULT_IDENTITY_FILE_NAME);
+        self.identity_file.iter().cloned().chain([default_path]).collect()
+    }
+
     /// Returns the identity file, which is beside `source_path` by default.
-    pub(crate) fn get_identity_path(&self, source_path: &Path) -> Result<Option<PathBuf>> {
+    fn get_identity_path(&self, source_path: &Path) -> Result<Option<PathBuf>> {
         Ok(Some(match &self.identity_file {
             _ if self.unencrypted => return Ok(None),
             Some(path) => path.clone(),
