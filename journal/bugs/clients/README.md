@@ -33,6 +33,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [`nonce watch` printed only the first batch of losses](nonce-watch-omits-lost-reservations.md)
 - [`nonce watch` waited for reservations that had ended](nonce-watch-outlasts-its-reservations.md)
 - [`nonce watch` printed `lost` for a reservation that had signed](nonce-watch-reports-consumed-nonce-as-lost.md)
+- [The `nestsig` package did not build](packaged-binary-does-not-build.md)
 - [The limit on long polls starved watchers](poll-limit-starves-watchers.md)
 - [`psbt sign` ignored trailing data](psbt-ignores-trailing-data.md)
 - [`psbt sign` reordered the leaves of an output's script tree](psbt-reorders-output-leaves.md)
