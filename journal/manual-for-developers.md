@@ -42,7 +42,9 @@ Options that were rejected:
 - `coordinator.proto` still described a reserved nonce as having one attempt.
 
 The rewrite made mistakes of its own, which the second pass found. Two sentences had lost a qualification: a lost reservation costs no funds only if the peer follows
-the BOLT, and a connection to PostgreSQL is exposed after any restore, not only after an unnoticed one.
+the BOLT, and a connection to PostgreSQL is exposed after any restore, not only after an unnoticed one. A third mistake was found only by comparing recorded
+answers with the manual. A new table gave the code `failed` for a wrong partial signature of the counterparty. The old text had named no code, and the product answers `invalid_request`.
+A comparison with the old text finds what was lost, but not what was added.
 
 ## Word counts
 
@@ -50,21 +52,21 @@ They are those of `wc -w`.
 
 | Pages | At `38f504b0` | Goal | Now |
 |---|---|---|---|
-| `api` | 2,000 | 1,300 | 1,191 |
+| `api` | 2,000 | 1,300 | 1,196 |
 | `clients` | 2,186 | 1,300 | 891 |
-| `payment-channels`, `channel-service` | 2,508 | 1,500 | 1,568 |
+| `payment-channels`, `channel-service` | 2,508 | 1,500 | 1,605 |
 | `policy`, `approver` | 2,062 | 1,300 | 1,765 |
-| `protocol` | 2,327 | 1,700 | 1,676 |
+| `protocol` | 2,327 | 1,700 | 1,680 |
 | `security` | 1,887 | 1,300 | 1,448 |
 | `signer-interface` | 3,988 | 2,300 | 2,551 |
 | `arithmetic` | 853 | 400 | 378 |
-| `architecture` | 2,793 | 1,200 | 1,098 |
+| `architecture` | 2,793 | 1,200 | 1,099 |
 | `testing` | 919 | 450 | 446 |
 | `glossary` | 0 | 450 | 638 |
-| **These pages** | 21,523 | 13,200 | 13,650 |
-| [The operators' pages](manual-for-operators.md) and the changelog | 25,612 | 11,800 | 12,481 |
+| **These pages** | 21,523 | 13,200 | 13,697 |
+| [The operators' pages](manual-for-operators.md) and the changelog | 25,612 | 11,800 | 12,549 |
 | README and `performance` | 3,422 | 3,000 | 3,334 |
-| **The manual** | 50,557 | 28,000 | 29,465 |
+| **The manual** | 50,557 | 28,000 | 29,580 |
 
 The goal is missed. The pages that are over it are specifications and lists of rules: the signer interface, the approver's limits, and what an attacker can still do.
 Cutting those further would have left their readers without something that they need.
