@@ -60,6 +60,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [link-transport](link-transport.md) | gRPC links directly on `h2` |
 | [link-costs](link-costs.md) | Links without HTTP/2 and on several cores; the roofline; allocators |
 | [link-bytes](link-bytes.md) | The floor of a session's bytes, compact nonce paths and their security argument |
+| [bulk-pacing](bulk-pacing.md) | Why bursts of reservations and releases wait while sessions run |
 | [batch-interval](batch-interval.md) | The batch interval, the number of hedges, and batches for channel updates |
 | [batch-gathering](batch-gathering.md) | Stragglers and the batches of several parents at a child |
 | [fan-out](fan-out.md) | One record of outstanding requests; background aggregation; rejected designs |

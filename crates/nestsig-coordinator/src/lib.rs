@@ -63,6 +63,7 @@ pub use self::reservation::reconciliation::RECONCILIATION_INTERVAL;
 use self::reservation::reconciliation::{PAGE_TIMEOUT, Reconciler, ReconcilerCommand};
 use self::reservation::reservation_state::{Intent, ReservationCall};
 use self::scheduler::dispatcher::Dispatcher;
+use self::scheduler::pacing::{CallKind, Pacing};
 use self::scheduler::rounds::Rounds;
 use self::session::Session;
 use self::session::attempt::{
@@ -105,6 +106,7 @@ struct JobQueue {
 /// The state machine of one coordinator.
 pub struct Coordinator {
     tasks: TaskTable,
+    pacing: Pacing,
     batching: Batching<TaskId>,
     dispatcher: Dispatcher,
     store: StoreQueue,
@@ -132,6 +134,7 @@ impl Coordinator {
     pub fn new(config: CoordinatorConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
         let mut coordinator = Self {
             tasks: TaskTable::default(),
+            pacing: Pacing::default(),
             batching: Batching::new(config.max_batch_delay),
             dispatcher: Dispatcher::new(&config.audit_key, seed),
             store: StoreQueue::default(),
@@ -200,6 +203,7 @@ impl Coordinator {
             has_silent_peer,
         );
         self.batching.peer_rate = self.peers.set_statuses(now, statuses);
+        self.pacing.has_busy_peer = self.batching.peer_rate >= 1.0;
     }
 
     /// Tells the time since the Unix epoch, by which coordinators align their batches and date their records.
@@ -290,6 +294,7 @@ impl Coordinator {
         };
         let ask_index = self.detector.record_call(connection_id, call.get_id().unwrap_or_default());
         let is_nonce_query = matches!(call, Call::GetNonce { .. });
+        let kind = CallKind::from_call(&call);
         let (client, deadline) = (caller.name.clone(), received_at + timeout);
         let round_deadline = received_at + compute_tree_timeout(timeout);
         let unix_time =
@@ -304,7 +309,12 @@ impl Coordinator {
                     let call = PendingCall { respond, connection_id, deadline, is_nonce_query };
                     return match self.tasks.insert_task(task, call, permit, session_hash, ask_index)
                     {
-                        (id, false) => self.batching.push_call(received_at, id),
+                        (id, false) => {
+                            if self.pacing.admit_call(received_at, id, kind, connection_id, timeout)
+                            {
+                                self.batching.push_call(received_at, id)
+                            }
+                        }
                         (id, true) => self.queue_events([id], || TaskEvent::Queued),
                     };
                 }
@@ -733,6 +743,9 @@ impl StateMachine for Coordinator {
             || fanout.is_supplied(now, trees.get_child_ids());
 
         fanout.update_state(now, actions);
+        while let Some(ids) = self.pacing.pop_due_calls(now) {
+            ids.into_iter().for_each(|id| self.batching.push_call(now, id));
+        }
         for id in self.batching.take_batch(now) {
             self.run_task(now, id, TaskEvent::Started { has_waited: false });
         }
@@ -778,6 +791,7 @@ impl StateMachine for Coordinator {
         let timeouts = [
             self.dispatcher.get_next_timeout(),
             self.tasks.get_next_timeout(),
+            self.pacing.get_next_timeout(),
             self.batching.get_next_timeout(),
             self.timers.get_next_timeout(),
             self.detector.get_next_timeout(),

@@ -13,6 +13,7 @@ mod holders;
 mod incarnations;
 mod late_culprits;
 mod overload;
+mod pacing;
 mod pools;
 mod rate_limits;
 mod rebuilt_parts;
