@@ -28,11 +28,13 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) async fn allocate_key_index(&self) -> Result<u32> {
-        let count = self.storage.increment_counter().await.map_err(Error::Storage)?;
         let indexes = &self.service.options.key_indexes;
-        let index = u32::try_from(count).ok().and_then(|count| indexes.start.checked_add(count));
-        (index.filter(|index| indexes.contains(index)))
-            .ok_or_else(|| Error::InvalidCall(format!("key_indexes: all of {indexes:?} are used")))
+        let index = self.storage.increment_counter(indexes.start).await.map_err(Error::Storage)?;
+        (u32::try_from(index).ok().filter(|index| indexes.contains(index))).ok_or_else(|| {
+            Error::InvalidCall(format!(
+                "key_indexes: all of {indexes:?} are used or below a used one"
+            ))
+        })
     }
 }
 

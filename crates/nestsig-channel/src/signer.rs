@@ -30,8 +30,8 @@ type ChannelTable = BTreeMap<ChannelId, Arc<tokio::sync::Mutex<Channel>>>;
 pub struct SignerOptions {
     /// The tree that holds the funding keys. The client must pin it.
     pub tree: String,
-    /// The `channel` indexes of the funding keys. Signers that share a tree need disjoint ranges,
-    /// and a storage keeps its range's start. By default all.
+    /// The `channel` indexes of the funding keys. Signers that share a tree need disjoint ranges.
+    /// A storage's indexes only increase, even if the range changes. By default all.
     pub key_indexes: Range<u32>,
     /// The client's `id_prefix` on the coordinators. By default none.
     pub id_prefix: String,
@@ -123,7 +123,7 @@ impl ChannelSigner {
                 let mut channels = signer.lock_channels();
                 ensure_valid!(
                     !channels.contains_key(&id),
-                    "key_indexes: index {id} is in use, so the range's start has changed"
+                    "storage: its counter returned the index {id}, which is in use"
                 );
                 channels.insert(id, channel.clone());
             }

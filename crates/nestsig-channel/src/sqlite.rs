@@ -149,11 +149,13 @@ impl Storage for SqliteStorage {
         job.await.map(drop)
     }
 
-    async fn increment_counter(&self) -> Result<u64, StorageError> {
-        let job = self.execute_job(|connection| {
+    async fn increment_counter(&self, min_value: u32) -> Result<u64, StorageError> {
+        let job = self.execute_job(move |connection| {
             connection
-                .prepare_cached("UPDATE nestsig_counter SET value = value + 1 RETURNING value - 1")?
-                .query_one([], |row| row.get::<_, i64>(0))
+                .prepare_cached(
+                    "UPDATE nestsig_counter SET value = max(value, ?) + 1 RETURNING value - 1",
+                )?
+                .query_one([min_value], |row| row.get::<_, i64>(0))
         });
         Ok(job.await?.try_into()?)
     }
@@ -173,7 +175,7 @@ mod tests {
         let path = directory.path().join("channels.db");
         let storage = SqliteStorage::open(&path).unwrap();
         let writes = (0..200).map(async |_| {
-            let channel = storage.increment_counter().await? as u32;
+            let channel = storage.increment_counter(0).await? as u32;
             storage.write_record(channel, Some(b"revoked signature".into())).await?;
             storage
                 .write_record(channel, channel.is_multiple_of(2).then(|| vec![channel as u8]))
@@ -188,7 +190,7 @@ mod tests {
         let storage = SqliteStorage::open(&path).unwrap();
         let expected: Vec<_> = (0..200).step_by(2).map(|id| (id, vec![id as u8])).collect();
         assert_eq!(storage.load_records().await.unwrap(), expected);
-        assert_eq!(storage.increment_counter().await.unwrap(), 200);
+        assert_eq!(storage.increment_counter(0).await.unwrap(), 200);
     }
 
     #[tokio::test]

@@ -24,6 +24,7 @@ pub trait Storage: Send + Sync + 'static {
         record: Option<Vec<u8>>,
     ) -> Result<(), StorageError>;
 
-    /// Increments the counter, which starts at 0, and returns its previous value.
-    async fn increment_counter(&self) -> Result<u64, StorageError>;
+    /// Returns the larger of `min_value` and the counter, which starts at 0. The counter becomes
+    /// one more than the result.
+    async fn increment_counter(&self, min_value: u32) -> Result<u64, StorageError>;
 }

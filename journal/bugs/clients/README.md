@@ -18,6 +18,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [A wrong clock freed the example approver's limit](approver-started-with-clock-behind-forgets-spends.md)
 - [The approver trusted a txid that an input could change](approver-trusts-malleable-txid.md)
 - [A backlog in the client starved its replies](backlog-starves-replies.md)
+- [A changed range reused a channel's key](changed-range-reuses-key-index.md)
 - [With a slow resolver, most commands could never succeed](cli-fails-with-slow-resolver.md)
 - [Without a coordinator, the CLI ignored its timeout](cli-ignores-timeout-without-coordinator.md)
 - [The CLI did not tell a generated ID without a result](cli-omits-generated-id.md)

@@ -74,9 +74,9 @@ impl Storage for CrashingStorage {
         Ok(observer.pass_crash_point()?)
     }
 
-    async fn increment_counter(&self) -> Result<u64, StorageError> {
+    async fn increment_counter(&self, min_value: u32) -> Result<u64, StorageError> {
         self.1.pass_crash_point()?;
-        let count = self.0.increment_counter().await?;
+        let count = self.0.increment_counter(min_value).await?;
         self.1.pass_crash_point()?;
         Ok(count)
     }

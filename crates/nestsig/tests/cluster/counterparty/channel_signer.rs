@@ -185,3 +185,16 @@ async fn commitment_that_timed_out_is_accepted_later_with_the_same_nonce() {
     signer.revoke(&signer.accept_local_commitment(1, requests).await.unwrap()).await.unwrap();
     assert!(peer.has_signature(&signer, 1).await && !peer.has_signature(&signer, 0).await);
 }
+
+#[tokio::test]
+async fn changed_range_never_reuses_a_key_index() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    for (key_indexes, expected) in [(5..9, 5), (4..9, 6), (0..100, 7), (50..100, 50), (5..100, 51)]
+    {
+        let options = SignerOptions { key_indexes, ..SignerOptions::new(TREE) };
+        let signer = recover_signer(&cluster, &client, options).await.unwrap();
+        let channel = signer.open().await.unwrap().id.channel;
+        assert_eq!(channel, expected);
+        signer.remove_channel(channel).await.unwrap();
+    }
+}
