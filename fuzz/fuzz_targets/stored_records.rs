@@ -1,4 +1,5 @@
-//! Decodes a value as each stored record type. What decodes must encode to the same bytes.
+//! Decodes a value as each stored record type. What decodes must encode to the same bytes, except for an unknown
+//! reason, which becomes `undisclosed`.
 
 #![no_main]
 
@@ -9,9 +10,17 @@ use nestsig_records::records::{
     decode_record, encode_record,
 };
 
+const UNDISCLOSED: &[u8] = b"undisclosed";
+
 fn check_round_trip<R: StoredRecord>(value: &[u8]) {
     if let Ok(record) = decode_record::<R>(Bytes::copy_from_slice(value)) {
-        assert_eq!(encode_record(&record), value);
+        let encoded = encode_record(&record);
+        if encoded.windows(UNDISCLOSED.len()).any(|bytes| bytes == UNDISCLOSED) {
+            let decoded = decode_record::<R>(encoded.clone()).expect("an encoding decodes");
+            assert_eq!(encode_record(&decoded), encoded);
+        } else {
+            assert_eq!(encoded, value);
+        }
     }
 }
 
