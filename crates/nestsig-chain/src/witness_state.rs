@@ -281,6 +281,17 @@ mod tests {
     }
 
     #[test]
+    fn witness_adopts_no_checkpoint_with_more_commits_in_which_a_stream_goes_back() {
+        let state = &mut WitnessState::new([1; _]);
+        let held = propose(state, 0, &[1, 2]).checkpoint;
+        let mut chain = create_chain(&[1]);
+        (3..6).for_each(|byte| _ = chain.append_commit(1, &[byte; 32]));
+        let confirmed = Checkpoint { branch: 0, heads: chain.get_heads() };
+        let request = Advance { confirmed, ..Advance::default() };
+        assert_eq!(send_request(state, &request).checkpoint, held);
+    }
+
+    #[test]
     fn list_follows_the_checkpoint_and_outlasts_an_unfinished_recovery() {
         let state = &mut WitnessState::new([1; _]);
         propose(state, 0, &[1, 2]);

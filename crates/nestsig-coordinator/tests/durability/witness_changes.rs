@@ -51,3 +51,17 @@ fn coordinator_with_the_previous_configuration_follows_a_change_of_two_witnesses
     assert_eq!(cluster.insert_value(key, "first"), Ok("first".into()));
     assert_eq!(list_voters(cluster), [3, 4, 5, 6]);
 }
+
+#[test]
+fn copy_that_lacks_a_confirmed_commit_gets_no_new_list() {
+    let cluster = &mut Cluster::start(1);
+    let copy = cluster.store.clone();
+    cluster.insert_value(&create_key(1), "value").unwrap();
+    cluster.cloned_store = Some(copy);
+    cluster.configure_witnesses(&[5, 6, 7, 8]);
+    assert_eq!(list_voters(cluster), [5, 6, 7, 8]);
+
+    cluster.store = cluster.cloned_store.take().unwrap();
+    cluster.restart_coordinator();
+    assert_eq!(list_voters(cluster), [1, 2, 3, 4]);
+}
