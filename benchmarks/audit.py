@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 import signal
 from pathlib import Path
 
@@ -18,9 +17,7 @@ def enable_audit_logs(cluster: Cluster, setting: str) -> None:
             config.write(f'\n[audit_log]\nfile = "audit.jsonl"\n{setting}\n')
         cluster.stop_process(process, signal.SIGKILL)
         cluster.start_process(process)
-    # `nestsig bench` reads the CPU time of the process IDs in this file.
-    contents = {**json.loads(cluster.cluster_file.read_text()), "processes": cluster.processes}
-    cluster.cluster_file.write_text(json.dumps(contents))
+    cluster.save_process_ids()
 
 
 def run_audit_log() -> None:

@@ -88,10 +88,15 @@ class Cluster:
         self.spawn_process(process)
         wait_until_ready(process)
 
+    def save_process_ids(self) -> None:
+        """Updates the cluster file, from whose process IDs `nestsig bench` reads the CPU time."""
+        contents = {**json.loads(self.cluster_file.read_text()), "processes": self.processes}
+        self.cluster_file.write_text(json.dumps(contents))
 
-def wait_until_ready(process: Json) -> None:
+
+def wait_until_ready(process: Json, timeout_s: float = READY_TIMEOUT_S) -> None:
     """Returns once `/ready` of `process` succeeds."""
-    deadline = time.monotonic() + READY_TIMEOUT_S
+    deadline = time.monotonic() + timeout_s
     while True:
         try:
             fetch_page(process, "ready")

@@ -20,7 +20,7 @@ MIN_DURATION_S = 20
 MAX_DURATION_S = 60
 OPTION_HELP = {
     "rate": "sessions/s of tail-*, round-trips, audit-log, *failover, *-load, *overload, "
-    "channel-faults, channel-site-loss and table-held-requests",
+    "fleet, channel-faults, channel-site-loss and table-held-requests",
     "link_delay_ms": "round trip of each link in tail-* and round-trips",
     "duration_s": "length of a run, unless its scenario needs a fixed one; 0 takes 20 to 60 s, "
     "enough for 500,000 sessions",
@@ -29,6 +29,7 @@ OPTION_HELP = {
     "first_search_rate": "sessions/s at which *held-rate* and saturation start",
     "tree": "topology and tree of rolling-restart, channel-faults, channel-site-loss and table-*",
     "channel_count": "channels in the last three of those",
+    "record_count": "records in store-copy",
 }
 
 
@@ -43,6 +44,7 @@ class Settings:
     first_search_rate: int = PEAK_RATE
     tree: str = "large"
     channel_count: int = 120_000
+    record_count: int = 6_000_000
 
     def get_duration_s(self, rate: int) -> int:
         """Returns the length of a run at `rate`."""

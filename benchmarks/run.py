@@ -21,6 +21,7 @@ import channels
 import held_rate
 import reconciliation
 import replicas
+import stores
 import survival
 import tail
 from audit import run_audit_log
@@ -161,6 +162,40 @@ def run_trees() -> None:
         measure_load("10000 trees", cluster)
 
 
+def generate_fleet(tree_count: int, seed: int) -> str:
+    """Returns trees of 5 to 30 out of 50 signers, 2 to 4 levels deep, that share no group."""
+    generator, signers = random.Random(seed), [f"s{index}" for index in range(50)]
+    groups: dict[str, list[str]] = {}
+
+    def generate_children(leaves: list[str], depth: int) -> list[str]:
+        if depth == 1 or len(leaves) <= 3:
+            return leaves
+        cuts = sorted(generator.sample(range(1, len(leaves)), generator.randint(1, 3)))
+        children = []
+        for start, end in itertools.pairwise([0, *cuts, len(leaves)]):
+            name = leaves[start]
+            if end - start > 1:
+                members = generate_children(leaves[start:end], depth - 1)
+                name = f"g{len(groups)}"
+                groups[name] = members
+            children.append(name)
+        return children
+
+    trees = {
+        f"t{index}": generate_children(
+            generator.sample(signers, generator.randint(5, 30)), generator.randint(2, 4)
+        )
+        for index in range(tree_count)
+    }
+    return format_topology(signers, groups, trees)
+
+
+def run_fleet() -> None:
+    """40 different trees over one fleet at `--rate`, with delayed replies."""
+    with start_cluster(generate_fleet(40, 1)) as cluster, tail.delay_leaves(cluster, "slow"):
+        print_roles(measure_load("40 trees", cluster, SETTINGS.rate))
+
+
 def run_transports() -> None:
     """The client interfaces other than the streaming call."""
     with start_cluster(LARGE) as cluster:
@@ -198,6 +233,7 @@ SCENARIOS = {
         run_failover,
         run_overload,
         run_trees,
+        run_fleet,
         run_transports,
         run_store_rate,
         run_after_idle,
@@ -206,6 +242,7 @@ SCENARIOS = {
         *channels.SCENARIOS,
         *reconciliation.SCENARIOS,
         *replicas.SCENARIOS,
+        *stores.SCENARIOS,
         *survival.SCENARIOS,
         *tail.SCENARIOS,
     )
