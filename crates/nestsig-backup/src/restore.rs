@@ -132,18 +132,26 @@ fn load_records(
 ) -> Result<(), BackupError> {
     let database = Database::open_or_create(&RocksConfig::new(directory), &[])?;
     let mut batch = database.create_batch();
+    // Apart from system keys, no key above this one has a record yet, which spares a full backup all lookups.
+    let mut max_key = Bytes::new();
     for path in &input.paths {
         let is_withheld = withheld_paths.contains(path);
         let convert_error = BackupError::from_io(path);
         let mut reader = input.open_reader(path)?;
         batch.set_settings(Some(create_unknown_settings()))?;
         while let Some((key, value)) = reader.read_record().map_err(convert_error)? {
+            let is_new = !is_system_key(&key) && key > max_key;
+            if is_new {
+                max_key = key.clone();
+            }
+            let value = match value {
+                Some(_) if is_withheld && !is_system_key(&key) => Some(UNREADABLE_VALUE.into()),
+                value => value,
+            };
             match value {
                 _ if key == SETTINGS_KEY => batch.set_settings(value)?,
                 _ if key == HORIZON_KEY => batch.expire(Horizon::decode(value.as_deref()), &[])?,
-                Some(_) if is_withheld && !is_system_key(&key) => {
-                    batch.overwrite(key, UNREADABLE_VALUE.into())?
-                }
+                Some(value) if is_new => batch.add_record(Entry { key, value })?,
                 Some(value) => batch.overwrite(key, value)?,
                 None => batch.delete(&[key])?,
             }

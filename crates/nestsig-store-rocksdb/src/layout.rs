@@ -4,6 +4,8 @@
 //! which is ordered by insertion. Values that are erased together were mostly inserted together, so
 //! a purge rewrites few table files even if their keys are random. See `journal/store-purge.md`.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use nestsig_store::{Entry, SCAN_PAGE_KEYS, StoreError};
 use rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions, Snapshot};
@@ -16,6 +18,12 @@ pub(crate) const VALUES_COLUMN_FAMILY: &str = "values";
 const POINTER_TAG: u8 = 0xff;
 /// A shorter value cannot hold a signature, so it is not expected to be erased.
 pub(crate) const MIN_SEPARATE_VALUE_BYTES: usize = 64;
+/// A scan reads the values of at most this many keys together.
+const MAX_PREFETCH_COUNT: usize = 1024;
+/// Stepping over this many bytes of other values costs about as much as a lookup.
+const MAX_ADDRESS_GAP: u64 = 2048;
+/// A seek costs about as much as this many lookups.
+const MIN_RUN_LENGTH: usize = 4;
 
 /// A record's value, with its address unless it is stored inline.
 #[derive(Clone)]
@@ -88,21 +96,60 @@ fn build_missing_value_error(address: u64) -> StoreError {
     StoreError::Unavailable(format!("the value at address {address} is missing"))
 }
 
+fn create_scan_cursor<'db>(rocksdb: &'db DB, name: &str) -> Result<DBRawIterator<'db>, StoreError> {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    Ok(rocksdb.raw_iterator_cf_opt(get_column_family(rocksdb, name)?, options))
+}
+
+/// A key that a scan has read but not yet returned.
+struct PrefetchedRecord {
+    key: Bytes,
+    /// Its entry in [`RECORDS_COLUMN_FAMILY`].
+    content: Vec<u8>,
+    /// `None` unless a sequential read has found the value to which `content` points.
+    value: Option<Bytes>,
+}
+
+/// Reads sequentially the values of those `records` whose addresses are close together, which takes a
+/// tenth of the time of their lookups. It leaves every failure to a lookup, which tells its cause.
+fn prefetch_values(rocksdb: &DB, records: &mut [PrefetchedRecord]) -> Result<(), StoreError> {
+    let mut addresses: Vec<_> = (records.iter().enumerate())
+        .filter_map(|(index, record)| Some((decode_pointer(&record.content)?, index)))
+        .collect();
+    addresses.sort_unstable();
+    let mut cursor = create_scan_cursor(rocksdb, VALUES_COLUMN_FAMILY)?;
+    let runs = addresses.chunk_by(|previous, next| next.0 - previous.0 <= MAX_ADDRESS_GAP);
+    for run in runs.filter(|run| run.len() >= MIN_RUN_LENGTH) {
+        cursor.seek(run[0].0.to_be_bytes());
+        for &(address, index) in run {
+            let address = &address.to_be_bytes()[..];
+            while cursor.key().is_some_and(|key| key < address) {
+                cursor.next();
+            }
+            let item = cursor.item().filter(|(key, _)| *key == address);
+            records[index].value = item.map(|(_, value)| Bytes::copy_from_slice(value));
+        }
+    }
+    Ok(())
+}
+
 /// Yields records in key order. It continues after [`StoreError::UnreadableKey`].
 pub(crate) struct RecordIterator<'db> {
     rocksdb: &'db DB,
     cursor: DBRawIterator<'db>,
+    /// The records before `cursor`.
+    prefetched: VecDeque<PrefetchedRecord>,
+    /// It doubles with each prefetch, so a short scan reads at most twice what it returns.
+    prefetch_count: usize,
 }
 
 impl<'db> RecordIterator<'db> {
     /// Starts at the first key that is not below `start_key`.
     pub(crate) fn new(rocksdb: &'db DB, start_key: &[u8]) -> Result<Self, StoreError> {
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let records = get_column_family(rocksdb, RECORDS_COLUMN_FAMILY)?;
-        let mut cursor = rocksdb.raw_iterator_cf_opt(records, options);
+        let mut cursor = create_scan_cursor(rocksdb, RECORDS_COLUMN_FAMILY)?;
         cursor.seek(start_key);
-        Ok(Self { rocksdb, cursor })
+        Ok(Self { rocksdb, cursor, prefetched: VecDeque::new(), prefetch_count: MIN_RUN_LENGTH })
     }
 
     /// Returns a page of keys without reading their values.
@@ -125,12 +172,27 @@ impl<'db> RecordIterator<'db> {
         self.cursor.status().is_ok()
     }
 
+    fn pop_prefetched_record(&mut self) -> Result<Option<PrefetchedRecord>, StoreError> {
+        if self.prefetched.is_empty() {
+            while self.prefetched.len() < self.prefetch_count
+                && let Some((key, content)) = self.cursor.item()
+            {
+                let (key, content) = (Bytes::copy_from_slice(key), content.to_vec());
+                self.prefetched.push_back(PrefetchedRecord { key, content, value: None });
+                self.cursor.next();
+            }
+            self.prefetch_count = (2 * self.prefetch_count).min(MAX_PREFETCH_COUNT);
+            prefetch_values(self.rocksdb, self.prefetched.make_contiguous())?;
+        }
+        Ok(self.prefetched.pop_front())
+    }
+
     fn read_record(&mut self) -> Result<Option<Entry>, StoreError> {
-        while let Some((key, content)) = self.cursor.item() {
-            let key = Bytes::copy_from_slice(key);
-            let result = resolve_value(self.rocksdb, &key, content);
-            self.cursor.next();
-            match result {
+        while let Some(PrefetchedRecord { key, content, value }) = self.pop_prefetched_record()? {
+            if let Some(value) = value {
+                return Ok(Some(Entry { key, value }));
+            }
+            match resolve_value(self.rocksdb, &key, &content) {
                 Ok(Some(located)) => return Ok(Some(Entry::new(key, located.value))),
                 Ok(None) => {}
                 Err(error) => {
