@@ -212,3 +212,50 @@ impl Iterator for RecordIterator<'_> {
         self.read_record().transpose()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::{Database, Durability, RocksConfig};
+
+    const RECORD_COUNT: u32 = 5000;
+
+    /// Every seventh value is inline.
+    fn create_entry(number: u32) -> Entry {
+        let repeat_count = if number.is_multiple_of(7) { 2 } else { 40 };
+        Entry::new(number.to_be_bytes().to_vec(), number.to_be_bytes().repeat(repeat_count))
+    }
+
+    #[test]
+    fn scan_returns_each_value_in_any_order_of_addresses_and_during_deletions() {
+        // These orders of insertion are ascending, descending, interleaved and scattered.
+        for stride in [1, RECORD_COUNT - 1, 1667, 1237] {
+            let directory = tempfile::tempdir().unwrap();
+            let database =
+                Database::open_or_create(&RocksConfig::new(directory.path()), &[]).unwrap();
+            let numbers = (0..RECORD_COUNT).map(|index| (1 << 24) + index * stride % RECORD_COUNT);
+            let entries = Vec::from_iter(numbers.map(create_entry));
+            for entries in entries.chunks(2000) {
+                database.flush().unwrap();
+                let mut batch = database.create_batch();
+                batch.insert_if_absent(entries).unwrap();
+                batch.commit(Durability::Buffered).unwrap();
+            }
+
+            let records = RecordIterator::new(database.as_raw(), &[1]).unwrap();
+            let (deleted, kept): (Vec<_>, Vec<_>) = (entries.into_iter()).partition(|entry| {
+                entry.value.len() >= MIN_SEPARATE_VALUE_BYTES && entry.key[3] % 5 == 0
+            });
+            let mut batch = database.create_batch();
+            batch.delete(&Vec::from_iter(deleted.into_iter().map(|entry| entry.key))).unwrap();
+            batch.commit(Durability::Buffered).unwrap();
+
+            let expected =
+                BTreeMap::from_iter(kept.into_iter().map(|Entry { key, value }| (key, value)));
+            let actual = records.map(Result::unwrap).map(|Entry { key, value }| (key, value));
+            assert!(actual.eq(expected), "stride {stride}");
+        }
+    }
+}
