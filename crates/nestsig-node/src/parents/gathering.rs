@@ -14,6 +14,9 @@ const MAX_MERGE_DELAY: Duration = Duration::from_millis(2);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// A parent is awaited only if this many requests are expected of it. A lone call predicts no other.
 const MIN_EXPECTED_COUNT: f64 = 1.5;
+/// If this many recently active parents have sent nothing yet, they are awaited together. A signer of many
+/// trees gets one batch of the coordinator as single requests of as many groups.
+const MIN_ABSENT_PARENT_COUNT: usize = 5;
 /// Requests are stragglers if the mean batch is more than this many times as large.
 const STRAGGLER_RATIO: f64 = 6.0;
 /// This many requests gain nothing from waiting.
@@ -88,10 +91,10 @@ impl Gathering {
             return Some(self.previous_start? + self.mean_interval * 3 / 2);
         }
         let min_count = MIN_EXPECTED_COUNT.max(self.mean_size / STRAGGLER_RATIO);
-        let is_awaited = |source: &Source| {
-            source.request_count == 0 && source.expected_count >= min_count && now < source.ends_at
-        };
-        let needs_merge = self.sources.iter().any(is_awaited);
+        let mut absent_sources =
+            self.sources.iter().filter(|source| source.request_count == 0 && now < source.ends_at);
+        let needs_merge = absent_sources.clone().nth(MIN_ABSENT_PARENT_COUNT - 1).is_some()
+            || absent_sources.any(|source| source.expected_count >= min_count);
         needs_merge.then(|| *self.merge_deadline.get_or_insert(now + MAX_MERGE_DELAY))
     }
 
@@ -153,6 +156,14 @@ mod tests {
         (0..2).for_each(|_| gathering.record_request(now, LinkId(1), TIMEOUT));
         assert!(send_requests(&mut gathering, now, 0, 12));
         assert!(send_requests(&mut gathering, now + INTERVAL, 0, 12));
+    }
+
+    #[test]
+    fn single_requests_of_many_parents_start_together_until_those_are_idle() {
+        let (mut gathering, now) = run_streams(12, 1);
+        assert!((0..4).all(|link| !send_requests(&mut gathering, now, link, 1)));
+        assert!(gathering.release_batch(now + MAX_MERGE_DELAY));
+        assert!(send_requests(&mut gathering, now + MAX_BATCH_INTERVAL, 0, 1));
     }
 
     #[test]
