@@ -44,6 +44,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [Servers dropped live peers and kept dead connections](known-30-replication-port-limits.md)
 - [Full members withhold confirmed records](lagging-quorum-withholds-confirmed-record.md)
 - [A member of another store stops healthy members](member-of-another-store-stops-healthy-members.md)
+- [`store channels` omitted an open channel](open-channel-is-not-listed.md)
 - [A partial backup blocks the later ones](partial-backup-blocks-later-backups.md)
 - [A partial backup hid a gap in the log or the manifest](partial-backup-skips-damaged-log.md)
 - [A partial backup does not notice a missing log](partial-backup-skips-missing-log.md)

@@ -3,9 +3,12 @@
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
 
-use nestsig_client::{Client, ClientOptions, ClusterFile, NonceState};
+use nestsig_client::{
+    Client, ClientOptions, ClusterFile, CounterpartySignRequest, NonceState, Taproot,
+};
 use nestsig_config::{SignerConfig, files};
 use nestsig_harness::{fetch_text, wait_until};
+use nestsig_musig::SecretKey;
 use serde_json::Value;
 
 use crate::support::{build_request, replace_text, sign_and_verify, wait_until_signing};
@@ -169,6 +172,29 @@ async fn owners_sign_replace_a_member_and_retire_the_old_tree() {
     reserve_nonce(&client, "old-1-again", "custody", 1).await;
     assert_eq!(list_channels(&ceremony), ["1 reserved", "2 lost", "3 reserved"]);
     client.release_nonce("old-1-again").await.unwrap();
+    assert_eq!(list_channels(&ceremony), ["2 lost", "3 reserved"]);
+    // Channel 5 replaces a nonce and signs a commitment. Its node crashes before the next reservation.
+    reserve_nonce(&client, "old-5-replaced", "custody", 5).await;
+    client.release_nonce("old-5-replaced").await.unwrap();
+    reserve_nonce(&client, "old-5", "custody", 5).await;
+    let counterparty_key = SecretKey::from_bytes(&[1; 32]).unwrap().public_key().to_bytes();
+    let request = CounterpartySignRequest {
+        session_id: "commitment".into(),
+        tree: "custody".into(),
+        channel: Some(5),
+        taproot: Some(Taproot::BIP86),
+        counterparty_key: counterparty_key.to_vec().into(),
+        counterparty_nonce: counterparty_key.repeat(2).into(),
+        nonce_id: Some("old-5".into()),
+        timeout_ms: Some(30_000),
+        ..CounterpartySignRequest::default()
+    };
+    client.sign_with_counterparty(request).await.unwrap();
+    let is_listed =
+        || async { list_channels(&ceremony) == ["2 lost", "3 reserved", "5 unreserved"] };
+    wait_until("the consumed reservation has ended", is_listed).await.unwrap();
+    reserve_nonce(&client, "old-5-next", "custody", 5).await;
+    client.release_nonce("old-5-next").await.unwrap();
     assert_eq!(list_channels(&ceremony), ["2 lost", "3 reserved"]);
     let script = get_block("sh", 5).replace("custody\n", "custdy 2>&1 || true");
     assert!(ceremony.run_script("operator", &script).contains("\"custdy\" is not configured"));

@@ -15,11 +15,18 @@ use serde_json::json;
 
 use crate::commands::print_line;
 
-/// A release or a loss. They are ordered by time, and a loss counts as the later of two at once.
+/// The end of a reservation. They are ordered by time, and a release counts as the earlier of two at once.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Ending {
     unix_time_ms: u64,
-    is_loss: bool,
+    kind: EndingKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum EndingKind {
+    Release,
+    Session,
+    Loss,
 }
 
 #[derive(Default)]
@@ -31,11 +38,11 @@ struct Channel {
 impl Channel {
     /// Returns `None` for a channel that its node has removed.
     fn get_state(&self) -> Option<&'static str> {
-        match self.last_ending {
+        match self.last_ending.map(|ending| ending.kind) {
             _ if self.has_reservation => Some("reserved"),
-            Some(Ending { is_loss: true, .. }) => Some("lost"),
-            Some(_) => None,
-            None => Some("unreserved"),
+            Some(EndingKind::Loss) => Some("lost"),
+            Some(EndingKind::Release) => None,
+            Some(EndingKind::Session) | None => Some("unreserved"),
         }
     }
 }
@@ -67,10 +74,16 @@ impl<'a> ChannelList<'a> {
         );
         if let Some(reservation_key) = reservation_key {
             let record: ConsumptionRecord = decode_record(value)?;
-            if !matches!(record.consumption, Consumption::Session(_)) {
-                let is_loss = record.consumption != Consumption::Released;
-                let ending = Ending { unix_time_ms: record.get_time_ms().unwrap_or(0), is_loss };
-                self.endings.insert(reservation_key, ending);
+            let kind = match record.consumption {
+                Consumption::Released => EndingKind::Release,
+                Consumption::Session(_) => EndingKind::Session,
+                Consumption::Lost(_) => EndingKind::Loss,
+            };
+            let ending = Ending { unix_time_ms: record.get_time_ms().unwrap_or(0), kind };
+            // A release or a loss may follow a session's void claim.
+            let stored = self.endings.entry(reservation_key).or_insert(ending);
+            if kind != EndingKind::Session {
+                *stored = ending;
             }
             return Ok(());
         }
@@ -78,7 +91,8 @@ impl<'a> ChannelList<'a> {
             (decode_record::<ReservationRecord>(value)?, self.endings.remove(&key));
         if *record.tree == *self.tree && !record.is_unreserved() {
             let channel = self.channels.entry(record.channel).or_default();
-            channel.has_reservation |= ending.is_none() && !record.is_finished();
+            let may_be_live = ending.is_none_or(|ending| ending.kind == EndingKind::Session);
+            channel.has_reservation |= may_be_live && !record.is_finished();
             channel.last_ending = channel.last_ending.max(ending);
             self.has_tree = true;
         }
