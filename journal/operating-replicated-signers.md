@@ -118,3 +118,15 @@ The cost, on the machine without IFMA: `custody`, 20,000 channels, alternating r
 | 117, 117, 85 | 430, 338, 241 | 105, 83 | 169, 100.1 |
 
 At two thirds of the rate, shared reservations had the lower p99 in every pair, which supports a cost below a third. But the held rates from runs of 10 s are too high for 60 s on both sides.
+
+### The cost on `large`
+
+Three alternating pairs of 6 s on the machine without IFMA, with 130 processes, 10,000 channels, delayed replies and the stores on a disk. No session was missed.
+
+| Sessions/s | CPU, ms: local; shared | Of which signers | The slowest call's p99, ms: local; shared |
+|---|---|---|---|
+| 1,500 | 10.4, 10.3, 9.9; 15.1, 15.1, 15.1 | 4.4; 8.7 | 40, 38, 38; 70, 59, 53 |
+| 3,000 | 6.8, 7.0, 6.9; 8.3, 8.2, 8.2 | 3.1; 4.8 | 53, 54, 50; 230, 134, 129 |
+
+So one such machine holds between 1,500 and 3,000/s with shared reservations, and over 3,000/s without. The second row's shared runs nearly saturate it, which enlarges their batches.
+With 30 signers on one machine, the loss of held rate may well exceed a third. No search was run.

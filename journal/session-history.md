@@ -37,5 +37,15 @@ Builds with and without the history ran at the same time on 12 cores, each with 
 | Delayed replies | −0.9% | +1.6% | −1.1% |
 | Replicated, delayed replies | −0.6% | +1.6% | −0.8% |
 
-So the coordinators take up to 3% more, and the cluster under 1%. p99 changed by −3% to 0%. The held rate was not compared.
+So the coordinators take up to 3% more, and the cluster under 1%. p99 changed by −3% to 0%.
+
+A later build had a switch for the history's records, the details and the traces. Three alternating pairs of 12 s, replicated, with delayed replies, on 32 quiet threads without IFMA:
+
+| Sessions/s | CPU, ms: without; with | Medians | p99, ms: without; with |
+|---|---|---|---|
+| 4,000 | 3.60, 3.55, 3.61; 3.64, 3.73, 3.57 | +1.1% | 29, 28, 29; 29, 29, 28 |
+| 9,000 | 2.37, 2.32, 2.36; 2.46, 2.42, 2.36 | +2.3% | 53, 53, 52; 63, 57, 69 |
+
+The CPU time is within the budget. Near capacity, p99 is a fifth higher. The suspect is the index, which all coordinators write at the same moment; that was not isolated, and the held rate was not compared.
+
 With UUIDv7 IDs, a session's records grow from 245 to 291 bytes, and an erased channel update's from 463 to 605.
