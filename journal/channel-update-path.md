@@ -90,6 +90,42 @@ A first series was useless: in 16 of 24 runs a parent [divided its load](replica
 | | The server's CPU in s, with 7 s of ordinary sessions | 11.5, 12.2, 11.8 | 11.1, 11.7, 11.6 |
 | | p50 of those ordinary sessions | 17, 16, 16 | 16, 17, 16 |
 
+## Where the remaining latency is
+
+`38f504b0` with a switch for each variant: `large.toml`, replicated, delayed replies, 4,000 sessions/s, 20,000 channels, 4 to 10 s, on 32 threads without IFMA and without steal time. Times are in ms.
+The phases are the coordinators' means for the middle half of the sessions with pooled nonces. *Steady p99* is the median of the sessions' p99 in each second, which leaves out the first second.
+
+| Load | Batch | Lookup | Preparation | Tree | Verification | Recording | Median reply to `east-a`, `east`, `regions` | Steady p99 | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| Ordinary sessions | 3 | 0 | 1 | 10 | 1 | 5 | 2, 5, 7 | 31 | 3.98 |
+| The same with batches every 12 ms, as updates have them | 6 | 1 | 2 | 13 | 1 | 5 | 3, 6, 9 | 39 | 3.07 |
+| Updates | 7 | 1 | 3 | 21 | 1 | 6 | 5, 9, 14 | 63 | 4.98 to 5.82 |
+
+So of the 19 ms by which signing theirs exceeds an ordinary session, 7 follow from the longer interval, and 12 from the batch's work at every level. Completing ours adds one commit, 7 ms.
+At equal intervals an update's session costs about 2.2 ms more than an ordinary one. The longer interval hides a third of that.
+
+| Attempt | Steady p99 | CPU | Verdict |
+|---|---|---|---|
+| None, in three runs | 63, 67, 86 | 4.98, 5.48, 5.82 | Runs differ by more than most variants do. |
+| Batches every 6 ms | 82 | 5.87 | The shorter wait returns as queuing in the tree, 27 ms. |
+| Batches every 24 ms | 93 | 5.00 | The CPU's ratio nears 1.3, and the p99's exceeds 3. |
+| Nodes gather no batches | 62 | 5.47 | No clear gain, and 15% more frames |
+| They wait 4 ms for other parents, instead of 2 | 74 | 5.19 | No gain |
+| Groups verify late sums at once | 66 | 5.27 | No gain |
+| Raft's batcher does not pause | 68 | 5.25 | No gain. The commit takes 6 ms either way. |
+| Reserved nonces are generated and aggregated at idle priority | 67 | 5.18 | The sessions gain nothing, and a reservation's median rises from 38 to 55. |
+| No cancellations at all, which leaks quota | 60 | 5.07 | This bounds what any cheaper cancellation could gain: about 4%. |
+| No delayed replies | 78 | 5.37 | The slow leaves are not the cause. |
+
+**The first second decides a run's p99,** since it is 1.7% of a minute. Its own p99 is 150 to 230 ms. Most channels are then new, the pools are empty, and the estimate of the rate needs 0.6 s to reach the interval of 12 ms.
+With that interval from the start, the first second had 105. Three estimates that rise faster were built, and none was kept:
+
+| Estimate | First second's p99, without and with it | Why not |
+|---|---|---|
+| The greater of two estimates, with time constants of 250 and 50 ms | 169, 106 | Peers also derive their stripes from that rate, which would become noisy. |
+| The same, used only for the interval | Not measured | A backlog after a pause looks like a rise. Two simulator tests of pauses failed with 7 of 22 seeds, against 1 of 22. |
+| The same, counting at most 48 calls per batch, and only from 3,000/s | 218, 120; 154, 127; 226, 453. At 5,000/s: 223, 497 | It passes those tests, but shows no consistent gain. The second and third pair had steal time. With 120,000 channels it still had 233. |
+
 ## Results
 
 `b599022e` with delayed replies, on 32 threads without IFMA and with at most 1% steal time. These are single runs, and most are too short to show that a rate is sustained.
@@ -146,5 +182,3 @@ Not built:
 
 - **A conditional insertion,** so that the claim and the outcome share a commit. It changes three stores and the Raft log, for about 8 ms of one call.
 - **An outcome that requires its claim's links,** in place of the claim's wait for the witnesses. It saves one round trip to them.
-- **A reservation's arithmetic on background threads,** like a refill's. About 1 ms per level would leave the sessions' path.
-- **A limit on bulk calls in flight** that applies only while they outnumber the sessions.
