@@ -706,12 +706,12 @@ impl Dispatcher {
 
     fn serve_queries(&mut self, now: Instant, is_sweep_due: bool) {
         if is_sweep_due {
-            let counts = self.rounds.fanout.count_unanswered_requests();
             for (query, ..) in self.queries.remove_overdue(now, self.rounds.slots.get_shares()) {
                 self.rounds.events.push_back(query.create_unanswered_event());
             }
-            self.list_children()
-                .for_each(|id| self.rounds.slots.set_unanswered_counts(id, &counts));
+            let Rounds { fanout, slots, .. } = &mut self.rounds;
+            let child_count = fanout.replicas().count_children();
+            slots.update_unanswered_counts(child_count, || fanout.count_unanswered_requests());
         } else if self.queries.count_flows() > MAX_PROMPT_FLOW_COUNT {
             return;
         }

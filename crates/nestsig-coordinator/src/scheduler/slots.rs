@@ -161,11 +161,21 @@ impl Slots {
         self.shares.record_signature(now, &permit.flow);
     }
 
-    /// Takes, by [`Stage::get_index`], the number of started rounds that wait for `child_id`. Those that wait
-    /// only for other children do not count against its link.
-    pub(crate) fn set_unanswered_counts(&mut self, child_id: ChildId, counts: &[usize]) {
-        for stage in [Stage::Signing, Stage::Reserving, Stage::Querying].map(|kind| kind(child_id))
-        {
+    /// Keeps the rounds that wait only for other children from counting against a child's link. `count_requests` returns,
+    /// by [`Stage::get_index`], the started rounds that wait for each child. It visits every round, so it runs only near a limit.
+    pub(crate) fn update_unanswered_counts(
+        &mut self,
+        child_count: usize,
+        count_requests: impl FnOnce() -> Vec<usize>,
+    ) {
+        let stages = (0..child_count).map(ChildId).flat_map(|child_id| {
+            [Stage::Signing, Stage::Reserving, Stage::Querying].map(|kind| kind(child_id))
+        });
+        if !stages.clone().any(|stage| self.shares.is_near_limit(stage)) {
+            return;
+        }
+        let counts = count_requests();
+        for stage in stages {
             let index = stage.get_index();
             self.shares.set_unanswered_count(stage, counts[index] + self.stages[index].held_count);
         }

@@ -69,6 +69,11 @@ impl Shares {
         }
     }
 
+    /// Returns whether the rounds of a stage come so near to its limit that [`Self::set_unanswered_count`] can matter.
+    pub fn is_near_limit(&self, stage: Stage) -> bool {
+        self.stages[stage.get_index()].round_count > get_request_limit(stage) / 4 * 3
+    }
+
     /// Notes that only `count` of the rounds of `stage` still occupy its link.
     pub fn set_unanswered_count(&mut self, stage: Stage, count: usize) {
         let stage = &mut self.stages[stage.get_index()];
@@ -100,14 +105,18 @@ impl Shares {
 
     /// Returns the requests that a flow with `flow_load` may add to the link of `stage`.
     pub fn count_free_requests(&self, stage: Stage, flow_load: usize) -> usize {
-        let limit = match stage {
-            Stage::Signing(_) => MAX_SIGNING_COUNT,
-            Stage::Reserving(_) => MAX_RESERVING_COUNT,
-            Stage::Querying(_) => MAX_QUERYING_COUNT,
-            Stage::Arithmetic | Stage::Recording => return usize::MAX,
-        };
         let StageLoad { round_count, answered_count, .. } = self.stages[stage.get_index()];
-        limit.saturating_sub(round_count - answered_count + flow_load / HEADROOM_DIVISOR)
+        get_request_limit(stage)
+            .saturating_sub(round_count - answered_count + flow_load / HEADROOM_DIVISOR)
+    }
+}
+
+fn get_request_limit(stage: Stage) -> usize {
+    match stage {
+        Stage::Signing(_) => MAX_SIGNING_COUNT,
+        Stage::Reserving(_) => MAX_RESERVING_COUNT,
+        Stage::Querying(_) => MAX_QUERYING_COUNT,
+        Stage::Arithmetic | Stage::Recording => usize::MAX,
     }
 }
 
