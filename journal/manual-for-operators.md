@@ -51,4 +51,4 @@ Each page kept what its reader does or decides. The rest moved to where somebody
 | The manifest's fields, a CA's requirements, systemd credentials | Comments in `deploy/` |
 | Fixes and changes that need no action | [The full history](release-history.md) |
 
-The result has about 12,400 words, so it misses the goal by 5%. The runbook and the changelog are over their budgets: what is left of them is alerts, commands and upgrade steps.
+The result has about 12,600 words, so it misses the goal by 7%. The runbook and the set-up pages are furthest over their budgets: what is left of them is mostly alerts and commands.
