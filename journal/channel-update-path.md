@@ -126,7 +126,45 @@ With that interval from the start, the first second had 105. Three estimates tha
 | The same, used only for the interval | Not measured | A backlog after a pause looks like a rise. Two simulator tests of pauses failed with 7 of 22 seeds, against 1 of 22. |
 | The same, counting at most 48 calls per batch, and only from 3,000/s | 218, 120; 154, 127; 226, 453. At 5,000/s: 223, 497 | It passes those tests, but shows no consistent gain. The second and third pair had steal time. With 120,000 channels it still had 233. |
 
-## Results
+## Targets
+
+These figures are from `cb01160c` or a parent of it, with the switches of the previous section: `large.toml` with delayed replies on 32 threads without IFMA, in single runs. Times are in ms.
+[Performance](../docs/performance.md) has the full-length runs of later code, and the next section has other trees.
+
+| Target | Verdict | Figure |
+|---|---|---|
+| p99 at 4,000/s at most 2 times that of ordinary sessions | **Missed** | Replicated, 120,000 channels, 30 s: 152 against 28.5, or 5.3, because of the first two seconds. Its steady p99 is 74, or 2.6. Embedded, 4 s: 93 against 27, or 3.5. |
+| CPU at most 1.25 times | **Missed** | 5.29 against 3.78, or 1.40. Embedded: 4.38 against 3.43, or 1.28 in 4 s and 1.38 in the next section's 30 s. |
+| Held rate at least 50% | **Missed** | 5,000/s has a p99 of 252 over 6 s, so the next section's 38% stands. |
+| 80% of the capacity at three times that, and the rest `overloaded` | **Met on 32 threads,** in the next section | On 4 cores, `custody.toml` signed 4,410 of 15,000/s against 5,000, or 88%, but a quarter of the errors were `outcome_unknown`. With the client on those cores too, it signed 1,291 of 12,000 against 3,788. |
+| No session takes 2 s while a coordinator is killed or paused, and no nonce is lost | **Met** | The slowest took 364 at 4,000/s. |
+| 120,000 reservations or releases take seconds, and disturb no session | **Missed** | [Pacing](bulk-pacing.md) lowers the sessions' p99 from about 150 to 50, against 28. At its rates they take 30 and 15 s. |
+| PostgreSQL is no slower than at `21bc6881` | **Met,** but its server uses a quarter more CPU | Below |
+
+The first row's run also had the third, rejected estimate of the rate. The previous section has the attempts at the three ratios, and the [roofline](#roofline) their floors.
+
+| Slowest session, with the fault lasting 3 s | Follower killed | Follower paused | Leader killed | Leader paused |
+|---|---|---|---|---|
+| `large.toml`, 4,000/s | 85 | 352 | 144 | 364 |
+| `afb7d961`, `custody.toml`, 800/s on 4 cores | 184 | 253 | 222 | 389 |
+
+Every session was signed, no reservation was lost, and no signer held one after the run.
+
+| PostgreSQL on the same machine, 4,000/s, 10,000 channels, two alternating runs | `21bc6881` | Now |
+|---|---|---|
+| Ordinary sessions for 6 s: p50; p99 | 17, 19; 26, 27 | 18, 19; 26, 26 |
+| Their CPU | 2.84, 3.14 | 2.94, 3.11 |
+| Updates for 7 s: p99 of the slowest kind of call | 123, 114 | 90, 120 |
+| p50 of a whole update | 183, 190 | 87, 97 |
+| Their CPU | 4.05, 4.04 | 4.05, 4.06 |
+| The server's CPU in s, over both loads | 8.5, 9.2 | 10.8, 11.5 |
+
+[Write intents](store-write-intents.md#cost) and encryption cost that server about as much.
+
+**Updates leave little slack.** With 34 to 39% steal time, all ordinary sessions at 4,000/s were signed, and 57% of the updates' sessions. Parents then moved 30% of the load to standbys, which raised the CPU to 7.06.
+Of that run's 48,857 errors, 5,506 were `outcome_unknown` and 281 `failed`. Their reasons were not recorded.
+
+## Results before pacing
 
 `b599022e` with delayed replies, on 32 threads without IFMA and with at most 1% steal time. These are single runs, and most are too short to show that a rate is sustained.
 Updates used 120,000 channels in the first two rows, and 40,000 otherwise. Their p99 is that of the slowest kind of call.
@@ -157,7 +195,7 @@ Every other call under overload got `overloaded`. On 12 cores of a busy machine,
 | Query | 17.2 | 35 to 39 |
 | Release | 4.4 | 83 to 164 |
 
-No session was missed, but **reservations and releases still delay sessions** by about the time of the calls in flight. The former saturate the shared cores, and the latter one coordinator's store.
+No session was missed, but reservations and releases delayed sessions by about the time of the calls in flight. The former saturated the shared cores, and the latter one coordinator's store.
 The query is probably limited by its client, whose batches each wait for a delayed reply.
 
 ## Roofline
@@ -175,6 +213,7 @@ The extra CPU per session, in ms, from `perf record` in the first 5 s of runs at
 That explains 1.1 of the 1.6 ms that the same load showed in the processes' counters. The store's witnesses add 0.1, and the coordinators' counters show 0.25 more than their profile, which had steal time.
 The unavoidable rows come to about 0.6 ms, a ratio of 1.16, so the target is not beyond the floor. No single step that we found closes the gap.
 
+An update needs three trips through the tree and six records. Two of the trips and three commits are sequential: theirs, the claim, and ours.
 Completing our commitment takes one commit more than an ordinary session, about 9 ms, so the floor of the p99's ratio is about 1.3. The rest is in the tree: signing theirs now has the steps
 of an ordinary session, and still takes 45 ms against 20. Its batches wait twice as long, hold 1.7 times the sessions and the reservations too, and pass each level serially, while 22 of the 32 threads are busy.
 
