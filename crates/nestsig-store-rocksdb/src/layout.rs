@@ -117,6 +117,10 @@ fn prefetch_values(rocksdb: &DB, records: &mut [PrefetchedRecord]) -> Result<(),
     let mut addresses: Vec<_> = (records.iter().enumerate())
         .filter_map(|(index, record)| Some((decode_pointer(&record.content)?, index)))
         .collect();
+    // A store of 9d3e81e that is opened read-only has no pointer, and no column family of values.
+    if addresses.is_empty() {
+        return Ok(());
+    }
     addresses.sort_unstable();
     let mut cursor = create_scan_cursor(rocksdb, VALUES_COLUMN_FAMILY)?;
     let runs = addresses.chunk_by(|previous, next| next.0 - previous.0 <= MAX_ADDRESS_GAP);
