@@ -91,7 +91,7 @@ fn format_parent_record(record: &ParentRecord) -> String {
         format!(
             "{} of attempt {} within {:?}",
             header.request_id,
-            hex::encode(&header.attempt_id[..3]),
+            format_attempt_id(&header.attempt_id),
             header.timeout
         )
     };
@@ -106,7 +106,7 @@ fn format_parent_record(record: &ParentRecord) -> String {
             format!("FetchAndSign {}", format_header(&fetching.request.header))
         }
         ParentRecord::Cancel { attempt_id } => {
-            format!("Cancel attempt {}", hex::encode(&attempt_id[..3]))
+            format!("Cancel attempt {}", format_attempt_id(attempt_id))
         }
         ParentRecord::Refill { .. } => format!("{record:?}"),
         _ => format_variant(record),
@@ -130,4 +130,9 @@ fn format_child_record(record: &ChildRecord) -> String {
         ChildRecord::NonceState { .. } => format!("{record:?}"),
         ChildRecord::Hello { .. } | ChildRecord::Loss { .. } => format_variant(record),
     }
+}
+
+/// The first four bytes are equal for all of a client's reservations, and the last one numbers their attempts.
+fn format_attempt_id(attempt_id: &nestsig_wire::AttemptId) -> String {
+    format!("{}.{:02x}", hex::encode(&attempt_id[4..7]), attempt_id[15])
 }

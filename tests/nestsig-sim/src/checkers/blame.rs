@@ -73,11 +73,17 @@ impl Simulation {
 
     /// Returns whether another request can have bound the nonce of the call `index` at the end of `path`.
     pub(super) fn has_competing_request(&self, index: CallIndex, path: &[String]) -> bool {
-        let Call::Sign(SignCall { nonce_id: Some(nonce_id), .. }) = &self.calls[index].call else {
+        let Call::Sign(SignCall { nonce_id: Some(nonce_id), message, .. }) =
+            &self.calls[index].call
+        else {
             return false;
+        };
+        let is_altered = |name: &String| {
+            self.checkers.altered_requests.contains(&(name.clone(), message.clone()))
         };
         let mut nodes = path.iter().map(String::as_str).chain([COORDINATOR]);
         self.has_different_requests(nonce_id, self.now)
+            || path.last().is_some_and(is_altered)
             || nodes.any(|node| self.checkers.dishonest_nodes.contains(node))
     }
 

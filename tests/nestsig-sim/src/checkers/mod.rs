@@ -33,6 +33,8 @@ pub(crate) struct Checkers {
     pub dishonest_nodes: BTreeSet<String>,
     /// The signers whose memory has been rolled back or cloned.
     pub copied_signers: BTreeSet<String>,
+    /// The signer and the original message of each signing request that a copy has received with another context.
+    pub altered_requests: BTreeSet<(String, Bytes)>,
     /// Whether a process may have sent arbitrary records, such as a release of any nonce.
     pub has_frame_edits: bool,
     pub faults: history::FaultHistory,

@@ -116,7 +116,12 @@ impl Simulation {
                         if let Some(request) = record.get_sign_request_mut()
                             && self.rng.random()
                         {
+                            let original = request.context.clone();
                             self.alter_request(request);
+                            if request.context != original {
+                                let name = self.processes[id].name.clone();
+                                self.checkers.altered_requests.insert((name, original.message));
+                            }
                         }
                         vec![record]
                     });
