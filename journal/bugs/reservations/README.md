@@ -36,6 +36,7 @@ Reserved nonces, their quotas and their release.
 - [Full disks hid ended reservations and completed closes](full-disks-hide-ended-reservations.md)
 - [Many full first replicas failed a reservation](full-first-replicas-fail-reservation.md)
 - [A restart at a gauge of 0 lost a session](gauge-omits-kept-replies.md)
+- [A group dropped the cancellation of a reconciliation pass](group-drops-repeated-cancellation.md)
 - [After a group's restart, a distant tree needs twice the timeout](group-restart-doubles-signing-time.md)
 - [An attempt with too little time lost its nonce](held-call-loses-reserved-nonce.md)
 - [Incomplete peer statuses counted as evidence of a loss](incomplete-peer-status-loses-reservations.md)

@@ -202,3 +202,20 @@ fn pass_covers_several_pages_while_another_child_is_silent() {
     reconnect_process(simulation, "team-1");
     assert_eq!(count_reserved(simulation), [RESERVATION_COUNT / 2; _]);
 }
+
+/// `region` reports only the first failure before the pass, so `desk` does not learn of the second.
+#[test]
+fn pass_repeats_a_cancellation_that_a_second_link_failure_has_just_lost() {
+    let simulation = &mut start_simulation(create_spec());
+    simulation.run_for(Duration::from_secs(2));
+    reserve_nonce(simulation, "released");
+    restart_process(simulation, "team");
+    simulation.run_for(Duration::from_millis(120));
+    simulation.inject_fault("team", 0, Fault::Crash);
+    simulation.run_for(Duration::from_millis(1));
+    release_nonce(simulation, 0, "released");
+    simulation.run_for(Duration::from_millis(10));
+    simulation.clear_faults("team", 0);
+    simulation.run_for(LINK_CHANGE_DURATION);
+    assert_eq!(count_reserved(simulation), [0; _]);
+}
