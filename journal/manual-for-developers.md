@@ -48,25 +48,25 @@ A comparison with the old text finds what was lost, but not what was added.
 
 ## Word counts
 
-They are those of `wc -w`.
+They are those of `wc -w`, and the last column is of `ae1dcfda`. The goal for the README and `performance` is what the other goals left over.
 
-| Pages | At `38f504b0` | Goal | Now |
+| Pages | At `38f504b0` | Goal | Result |
 |---|---|---|---|
-| `api` | 2,000 | 1,300 | 1,196 |
+| `api` | 2,000 | 1,300 | 1,224 |
 | `clients` | 2,186 | 1,300 | 891 |
-| `payment-channels`, `channel-service` | 2,508 | 1,500 | 1,605 |
-| `policy`, `approver` | 2,062 | 1,300 | 1,765 |
+| `payment-channels`, `channel-service` | 2,508 | 1,500 | 1,633 |
+| `policy`, `approver` | 2,062 | 1,300 | 1,779 |
 | `protocol` | 2,327 | 1,700 | 1,680 |
 | `security` | 1,887 | 1,300 | 1,448 |
 | `signer-interface` | 3,988 | 2,300 | 2,551 |
 | `arithmetic` | 853 | 400 | 378 |
 | `architecture` | 2,793 | 1,200 | 1,099 |
-| `testing` | 919 | 450 | 446 |
+| `testing` | 919 | 450 | 452 |
 | `glossary` | 0 | 450 | 638 |
-| **These pages** | 21,523 | 13,200 | 13,697 |
-| [The operators' pages](manual-for-operators.md) and the changelog | 25,612 | 11,800 | 12,549 |
-| README and `performance` | 3,422 | 3,000 | 3,334 |
-| **The manual** | 50,557 | 28,000 | 29,580 |
+| **These pages** | 21,523 | 13,200 | 13,773 |
+| [The operators' pages](manual-for-operators.md) and the changelog | 25,612 | 11,800 | 12,569 |
+| README and `performance` | 3,422 | 3,000 | 1,420 |
+| **The manual** | 50,557 | 28,000 | 27,762 |
 
 The goal is missed. The pages that are over it are specifications and lists of rules: the signer interface, the approver's limits, and what an attacker can still do.
 Cutting those further would have left their readers without something that they need.
