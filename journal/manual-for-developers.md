@@ -68,5 +68,6 @@ They are those of `wc -w`, and the last column is of `ae1dcfda`. The goal for th
 | README and `performance` | 3,422 | 3,000 | 1,420 |
 | **The manual** | 50,557 | 28,000 | 27,762 |
 
-The goal is missed. The pages that are over it are specifications and lists of rules: the signer interface, the approver's limits, and what an attacker can still do.
+Both halves missed their goals, by 4% and 7%. The total was below 28,000 at that commit only because `performance.md` did not have all of its final figures yet.
+With over 238 further words there, it is above the goal. The pages of this half that are over theirs are specifications and lists: the glossary, the signer interface, the approver's limits, and what an attacker can still do.
 Cutting those further would have left their readers without something that they need.
