@@ -35,3 +35,4 @@ The price is time: beside sessions, 120,000 reservations take 30 s instead of 13
 - **The first version exceeded its rate.** It took more than 32 calls in one step for a burst. An HTTP batch submits its calls one by one, so they probably arrived over several steps.
 - **Idle priority was rejected.** A node cannot tell paced reservations from those of channel updates, whose median rose from 38 to 55 ms.
 - **The rates are constants.** A controller would need a signal that rises before the sessions' latency does. On a larger fleet the constants only make a burst slower than it could be.
+  A small machine is still saturated: on 4 cores, beside 500 sessions/s of `custody.toml`, `afb7d961` had a p99 of 50 to 81 during reservations and 88 to 131 during releases, against about 30.

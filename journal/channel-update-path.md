@@ -136,7 +136,7 @@ These figures are from `cb01160c` or a parent of it, with the switches of the pr
 | p99 at 4,000/s at most 2 times that of ordinary sessions | **Missed** | Replicated, 120,000 channels, 30 s: 152 against 28.5, or 5.3, because of the first two seconds. Its steady p99 is 74, or 2.6. Embedded, 4 s: 93 against 27, or 3.5. |
 | CPU at most 1.25 times | **Missed** | 5.29 against 3.78, or 1.40. Embedded: 4.38 against 3.43, or 1.28 in 4 s and 1.38 in the next section's 30 s. |
 | Held rate at least 50% | **Missed** | 5,000/s has a p99 of 252 over 6 s, so the next section's 38% stands. |
-| 80% of the capacity at three times that, and the rest `overloaded` | **Met on 32 threads,** in the next section | On 4 cores, `custody.toml` signed 4,410 of 15,000/s against 5,000, or 88%, but a quarter of the errors were `outcome_unknown`. With the client on those cores too, it signed 1,291 of 12,000 against 3,788. |
+| 80% of the capacity at three times that, and the rest `overloaded` | **Met on 32 threads,** in the next section | On 4 cores, `custody.toml` signed 4,410 of 15,000/s against 5,000, or 88%, but a quarter of the errors were `outcome_unknown`. With the client on those cores too, it signed 1,291 of 12,000 against 3,788. `afb7d961` signed 3,845 of 15,000 against 4,604, or 84%, and a third of its errors were `outcome_unknown`. |
 | No session takes 2 s while a coordinator is killed or paused, and no nonce is lost | **Met** | The slowest took 364 at 4,000/s. |
 | 120,000 reservations or releases take seconds, and disturb no session | **Missed** | [Pacing](bulk-pacing.md) lowers the sessions' p99 from about 150 to 50, against 28. At its rates they take 30 and 15 s. |
 | PostgreSQL is no slower than at `21bc6881` | **Met,** but its server uses a quarter more CPU | Below |
