@@ -38,6 +38,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [psbt-version-2](psbt-version-2.md) | Why version 2 is converted around the `bitcoin` crate |
 | [psbt-musig](psbt-musig.md) | BIP-373 and recovery paths without a change at the signers |
 | [wallet-export](wallet-export.md) | Why `tree export` prints no xpub |
+| [installed-trial](installed-trial.md) | Channels, wallets, the approver and the ceremony, tried from installed packages |
 | [backup-shares](backup-shares.md) | A signer's backup that no single holder can open |
 | [manifest-ceremony](manifest-ceremony.md) | Three commands per owner, and changes that keep an owner's edits |
 | [production-environment](production-environment.md) | Revocation, expiry, logging and metrics |
