@@ -124,7 +124,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [secret-arithmetic-review](secret-arithmetic-review.md) | A model's review of the secret arithmetic and the signer |
 | [testing-the-table](testing-the-table.md) | A model's review of the table of bindings, its simulation and its mutations |
 | [replicas-and-approver-review](replicas-and-approver-review.md) | A second model's review of the table of bindings, and of the store's rejoin, the update path and the approver |
-| [promise-check](promise-check.md) | Independent checks of the promises, the docs and the relaxed tests |
+| [independent-check](independent-check.md) | Independent checks of the promises, the docs and the relaxed tests |
 | [library-review](library-review.md) | A model's review of library assumptions, authorization and the public contract |
 | [independent-review](independent-review.md) | Two models' reviews: the fail-closed fixes and the fan-out; the hints, the coordinator and the transport |
 | [review-of-ported-tests](review-of-ported-tests.md) | A model's review of the tests that were ported to store witnesses |

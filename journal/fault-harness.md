@@ -69,7 +69,7 @@ is not the fix's gain. Two causes remain, and the checker still reports both:
 - A node that is descheduled for longer than its 40 ms margin is named instead of the leaf below it. A
   coordinator that misses its 150 ms margin answers `outcome_unknown` or late.
 - Calls that a client held during an outage of the only coordinator arrive together with little time
-  left, and the slowest healthy subtree is blamed for the timeout. The [second check](promise-check.md)
+  left, and the slowest healthy subtree is blamed for the timeout. The [second check](independent-check.md#second-check)
   fixed this.
 
 ## Timeouts after a pause

@@ -83,6 +83,7 @@ Reserved nonces, their quotas and their release.
 - [A restart beside a paused peer lost reservations](restart-beside-paused-peer-loses-reservations.md)
 - [A restarted coordinator records a live reservation as lost](restarted-coordinator-asks-sibling.md)
 - [A restarted old coordinator misreads a release](restarted-old-coordinator-misreads-release.md)
+- [A coordinator that resumes from a memory snapshot cancels recorded reservations](resumed-coordinator-cancels-reservations.md)
 - [A tree's reused name lost reservations](reused-tree-name-loses-reservations.md)
 - [A resumed snapshot kept its epoch](rollback-loses-reservations-without-new-epoch.md)
 - [A backlog did not drain behind several rate limits](several-rate-limits-collapse-throughput.md)

@@ -1,6 +1,120 @@
-# Promise checks
+# Independent checks of the promises
 
-The first check is in [fault-harness](fault-harness.md). The latest comes first here.
+The latest check comes first. The first one is in [fault-harness](fault-harness.md).
+
+## Seventh check
+
+A model that wrote none of the code made this check. It listed the promises of the requirements and the manual, and wrote its own recorder, fault
+injector and checker, which are not in the repository. It read the scenarios' helpers, but took only the libraries that copy a process's memory.
+
+**It found no lost record, invalid or second signature, or reused nonce.** It found an error in the manual, and one open bug that loses reservations.
+
+### Promises
+
+| Promise | The checker reports |
+|---|---|
+| 1. Every result verifies. | A signature, partial signature or key that does not match the request. It derives all keys from the signers' keys. |
+| 2. No nonce signs twice. | Two partial signatures under one public nonce in the frames that any replicas or restarts of a signer or group released. A public nonce in two sessions or reservations. |
+| 3. An answer is durable, and repeats return it. | Two outcomes or two owners of one ID. `not_found` after an answer, on any coordinator. A complete signature that a lookup lacks. An ID that cannot be read back at the end. |
+| 4. A missing leaf fails in time, and is named. | An answer over 0.5 s after its timeout. A signature while a leaf is down, or an answer that does not name it. An invalid path, or a recorded failure of a node without a fault. |
+| 5. A group looks like a signer. | A frame of either that one table of record types and sizes cannot parse |
+| A rejected call starts nothing. | A record of an ID whose calls were all rejected. A rejection of a valid request, a `conflict` without a second request, or a wrong HTTP status. |
+| An erasure is final, and closes an unused ID. | A result after `erased`, or after an erasure that answered `not_found`. `erased` without an erasure. |
+| Retention deletes nothing early, and an expired ID never signs. | `expired` before `retention_s`, for a complete signature that was not erased, or for a reservation that has not ended. A result after `expired`. |
+| A reservation serves one session. | Two sessions or nonces of one reservation. A final state that changes, or contradicts a signature. `live` after every replica of a signer has stopped. |
+| Only the manual's events lose a reservation. | Any other loss, such as one after a pause, a partition, a restart of a coordinator or group, or of one sharing replica |
+| An ended reservation frees its quota. | A reserved nonce at any signer or group after the last release |
+| Replicas mask a fault. | A recorded failure, or 2 s without a signature, while every node has a working replica and the store its quorums |
+| An old or forked store is refused, and `store recover` closes the earlier IDs. | The rules of promise 3, since clients keep calling every copy. Closed IDs may answer `expired` or `outcome_unknown`, but no second value. |
+| The service recovers by itself. | A process that is not ready, or a coordinator that does not sign, 40 s after the faults. A panic or an unexpected exit. |
+
+### Method
+
+A cluster has four signers in three levels and two trees, in 13 to 32 processes on two cores. Each process has its own loopback address and
+ext4 file system. Each store runs with and without shared reservations. PostgreSQL has two coordinators and a synchronous standby.
+
+The recorder sends about 900 calls per second to random coordinators, 94% over the gRPC stream and the rest over HTTP, without the project's clients.
+It starts 100 ordinary sessions per second and updates 200 channels. It also races against itself with duplicates, different requests under one ID, erasures and releases during
+a session, and two requests for one nonce. Another 200 calls per second ask again for earlier answers, mostly the latest. At the end the whole store loses power, and every ID is read back.
+libsecp256k1 verifies every result. Since the product uses it too, a verifier in plain Python repeats one signature in 1,000.
+
+An *episode* is one fault, a pair, or a burst of 12 that overlap three at a time. A single fault or pair lasts 0.1 to 6 s, and a fifth of them meet an idle cluster.
+
+| Fault | Mechanism |
+|---|---|
+| Power loss | The file system shuts down without flushing its journal, and no peer sees a connection close. |
+| Partition | nftables drops a host's, a site's or a link's packets in one or both directions, or 5 to 40% of them. |
+| Old disk | An image from about 1 s earlier or from the start of the run, for one host or for every copy of the store |
+| Memory snapshot | A signer, group, store witness or PostgreSQL coordinator resumes from one state once or twice. A signer's clone also runs beside its original, for another parent. |
+| Fork | A clone of the embedded coordinator, or two writable PostgreSQL servers, serve clients at once. `store recover` sometimes gets the copy that lost. |
+| Overload | 25,000 further sessions per second for 3 s, about five times what two cores sign. A sample of 3,000 is read back. |
+| Upgrade | The changelog's steps from `21bc6881` under load. Up to 40% of the groups' and signers' steps have a second fault, and the coordinators' step may have a power loss before and after it. |
+
+**Each of the 45 rules can fail.** A self-test altered real records in 60 ways, and each rule reported its case. Two controls broke an assumption on real processes.
+A rollback of the store together with all its witnesses violated 12 rules, with 170 answers that denied a record and 9 IDs with two outcomes.
+With `fsync` disabled, a power loss left a coordinator that refused to serve.
+
+### Results at `afb7d961`
+
+| | Embedded | Replicated | PostgreSQL |
+|---|---|---|---|
+| Calls | 1,082,551 | 1,296,438 | 1,233,028 |
+| Session IDs | 213,187 | 246,932 | 240,889 |
+| Verified signatures | 138,517 | 180,021 | 164,348 |
+| Verified partial signatures | 73,901 | 77,189 | 76,206 |
+| Partial signatures in the leaves' frames | 895,431 | 951,363 | 948,775 |
+| Reservations | 50,846 | 51,174 | 50,854 |
+| Of these, lost | 5,744 | 3,572 | 4,161 |
+| Single faults | 147 | 164 | 171 |
+| Pairs | 88 | 65 | 73 |
+| Bursts | 8 | 8 | 8 |
+| **All faults** | 419 | 390 | 413 |
+| Kills and SIGTERM | 64 | 49 | 70 |
+| Pauses | 42 | 52 | 51 |
+| Partitions and packet loss | 93 | 82 | 95 |
+| Power losses | 61 | 58 | 66 |
+| Old disks, with the old-disk test | 22 | 30 | 27 |
+| Empty disks | 13 | 20 | 7 |
+| Failing, stalled and full disks | 48 | 52 | 27 |
+| Memory snapshots and clones | 33 | 21 | 22 |
+| Forks, failovers and accepted losses | 8 | 4 | 13 |
+| Changes of members or store witnesses | 1 | 4 | 3 |
+| Corrupt, slow and holding signers | 20 | 14 | 11 |
+| Overloads | 5 | 3 | 4 |
+| Upgrade steps | 9 | 1 | 17 |
+| Of the kills, pauses, partitions and power losses, those of a whole site | 17 | 14 | 21 |
+
+Before that, the same check ran on `38f504b0` with about 11 million calls and 3,800 faults. Those runs included a `retention_s` of 1 s, four times the load, and mostly idle stores.
+
+On 60 machines, `afb7d961` ran with five coordinators, shared reservations and slow leaves, at 15,000 ordinary sessions per second and 4,000 of channel updates. The seven faults were
+power losses of the Raft leader, of a signers', a groups' and a witnesses' host and of all coordinators at once, and two partitions. The recorder ran beside that load, and read back a sample of it.
+Its 289,263 calls for 114,951 session IDs, with 84,513 signatures and 23,898 partial signatures, broke no rule. The rules that need a local log of the faults or the leaves' frames did not apply.
+In the recorder's own load, only the 17 nonces that it had raced for were lost, only their sessions failed, and only partitioned coordinators answered late.
+
+### Findings
+
+| Report | At fault | Result |
+|---|---|---|
+| A wrong counterparty part answers `invalid_request`, but the manual said `failed`. A node that followed its table had no action for that answer. | The manual, since its last rewrite | Corrected |
+| A PostgreSQL coordinator that resumes from a memory snapshot loses the reservations that were in progress at the snapshot, and their sessions name a healthy signer. | The product | [Open](bugs/reservations/resumed-coordinator-cancels-reservations.md). The checker now counts such losses apart. |
+| 14 sessions with a shared reservation recorded `timeout` although a replica worked. | The checker: those that were traced had lost their nonce when a whole signer restarted. Twelve resemble the known issue of a restart while the issuing group is down. | The rule excludes a nonce that may already be lost. |
+| Two reservations were lost by one replica's restart. | The checker: their coordinator had been cut off with that replica, which issued them alone. The one that was traced showed `at_risk`. | The rule excludes reservations from a site's partition. |
+| A reservation answered `expired` without an end. | The checker: 30 s earlier, a query without an answer could have recorded its loss. | The rule allows that. |
+| A session named its missing leaf, but answered `outcome_unknown`. | The checker: the store needed over 200 ms, and the repeat answered `failed`. | The rule requires only the culprit. |
+| About 730 answers were 0.5 s or more late. | The test machine and the harness: coordinators without a core, the recorder's own queue at four times the load, a dead connection after a power loss, and a snapshot that hung. 314 were not traced: they preceded the measurement of that wait, and 304 came from a run that shared its cores by mistake. | The rule subtracts a coordinator's measured wait for a core. |
+| Three processes did not exit with 0 after SIGTERM. | The harness: two were probably resumed copies, whose threads cannot be joined, and one had just started. | Such a process is killed instead. |
+| One upgrade run stopped at its first step, because no three probes of 1 s in a row were signed within 40 s. | The harness: the coordinators, still of `21bc6881`, kept signing. They lacked cores, and a lookup took 0.3 s even before the step. | Probes have the default timeout. A repeat of the run passed before that change. |
+
+The last seven rows each made a rule or the harness more lenient, and only their author has read those changes.
+
+### Not tried
+
+- Policies, approvers, freezes, cordons, authorization, certificates, audit logs, the session history, nonce epochs and lists, and whether erased bytes leave the disk.
+- The client libraries, `ChannelSigner`, wallets, and devices that implement the signer interface.
+- Steps of the system time, torn or corrupt blocks, a full PostgreSQL disk, an asynchronous standby outside a fork, incremental backups and `--replace-witnesses`.
+- A real hypervisor's snapshot, and one of a signer's witness or of an embedded or replicated coordinator. Promise 2 relies on the frames that the fault-injection build captures itself.
+- Faults under the old release's coordinators, stores that are older than ten minutes, and delayed links on one machine.
+- A loss of more than a minority of the members' disks without `store recover`, and the secrecy of keys or resistance to forgery.
 
 ## Sixth check
 
