@@ -72,6 +72,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [client-interfaces](client-interfaces.md) | The cost of each client interface |
 | [multi-machine](multi-machine.md) | Bottlenecks and faults on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The phases, the shares and the limits of the main job on 60 machines |
+| [dividing-60-machines](dividing-60-machines.md) | Five coordinators, the attempts that did not help, and the final runs |
 
 ## Availability and storage
 
