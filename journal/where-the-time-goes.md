@@ -7,7 +7,7 @@ network, the store or the choice of replicas? One machine cannot tell, because i
 
 ## Answer
 
-The [latest table](#after-the-binding-sign-and-stripes) is at the end. Here the code is `20c0f02e` with two more metrics, `nestsig_sampled_phase_seconds_total` and `nestsig_child_reply_seconds`.
+The [latest table](dividing-60-machines.md#the-final-code) has its own entry. Here the code is `20c0f02e` with two more metrics, `nestsig_sampled_phase_seconds_total` and `nestsig_child_reply_seconds`.
 
 **The machines mostly wait, so the coordination has to change.** The highest rate with every session signed was 60,000/s, a quarter of the hardware's limit of about 230,000/s.
 No run met a p99 of 100 ms, not even at 4,000/s. At 40,000/s, p50 is 8.5 times the least latency, and half of the groups' and signers' cores are idle.
