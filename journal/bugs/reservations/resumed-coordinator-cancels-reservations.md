@@ -11,6 +11,10 @@ another value than its own, without comparing the ID with the record's. The fram
 Two wrong guesses: calls that were still reading the store, or that waited for a paused signer, lost nothing. Neither did reservations that started after the
 snapshot, since an attempt ID also depends on the nonce ID. The loss is certain only if the calls wait for a child that is disconnected.
 
-**Fix** **Open.** No fix was attempted, since the bug was found after the last change of the code. A coordinator could read the record before each cancellation, or leave those cancellations to the reconciliation pass.
+**Fix** **Open.** It was found after the final checks had started, and no fix was built. By reading, one needs three changes, and the first two alone would only make the scenario pass:
+
+1. Attempt numbers must depend on the time too, since a copy repeats the random numbers of its original. Otherwise a signer also gets a second nonce under the recorded attempt ID, which a fetch may return.
+2. A call whose insertion returns another record must not cancel an attempt that this record has.
+3. A failed round must be cancelled only after a linearizable read, since every round that was in progress at the snapshot fails. If that read fails, a reconciliation pass must free the quota. The round's release of the nonces that it has received must wait too.
 
 **Tests** The scenario resumed_coordinator_cancels_reservations is expected to fail. It loses 10 of 10 reservations, and none after a restart instead.
