@@ -120,6 +120,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 |---|---|
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found |
 | [fault-harness](fault-harness.md) | The promises checked on real processes |
+| [soak](soak.md) | An hour of faults with each process's memory, 10,000 seeds, fuzzing, and a second reading of changed tests |
 | [replication-simulation](replication-simulation.md) | The simulation and the model of the replicated store |
 | [secret-arithmetic-checks](secret-arithmetic-checks.md) | Taint tracking and limb bounds |
 | [secret-arithmetic-review](secret-arithmetic-review.md) | A model's review of the secret arithmetic and the signer |

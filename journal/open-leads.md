@@ -13,10 +13,8 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Checkers | The fault harness accepts `interrupted` after any stop of a coordinator, although nodes now keep their replies. |
 | Checkers | While anything is slow, only its overload phase judges a rejection, and a measured backlog can excuse one after a short stall. Any fault of a signer but a freeze explains its `unavailable`. |
 | Checkers | Four process tests accept `outcome_unknown` before a recorded verdict without evidence of a slow sync. |
-| Checkers | `run_with_paused_witnesses_loses_no_reservation` failed once with an unexplained `interrupted`, at a load average of 100. Its output was not kept, and 20 further runs under load passed. |
-| Checkers | The simulator now accepts a loss after unreliable links at *any* witness, since its conflict erases every nonce. Only the author of that change has read it. |
+| Checkers | `run_with_paused_witnesses_loses_no_reservation` failed once with an unexplained `interrupted`, at a load average of 100. Its output was not kept, and 60 further runs under load passed. |
 | Links | The entries of removed replicas are never freed. |
-| Checkers | The fault harness's per-minute figures count no session of `--channel-updates`. |
 | Clients | `nonce get` stays on a coordinator that answers `unknown`. `status` drops the view of a coordinator that needs over 1 s. A dead coordinator with an IP address ends the wait for the others' name lookups. |
 | Deployment | No unit has run under systemd, and no real hypervisor or CRIU restore was tried. |
 | Clients | `bench --channel-updates` keeps a nonce ID that has expired. |
@@ -27,14 +25,14 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Reservations | During upgrades from `8f30687`, testers' checkers flagged lost completions and culprits that end at an ancestor. Those that were traced came from old coordinators. |
 | Reservations | A query may answer `not_found` for an old reservation that it has just found lost. |
 | Reservations | At 1 s per write and 20 sessions/s, 25 of 200 were signed within 30 s, and 12 calls named a healthy signer as `late`. |
+| Stores | Raft's blocking pool keeps up to 512 threads forever. Coordinators with 20 more threads had [110 to 200 MiB more memory](soak.md#memory). |
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
 | Stores | A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |
 | Stores | `store recover` may keep a fork's unconfirmed record whose write intent is missing: if that is in a damaged block, or if the recovered Raft member holds part of a snapshot. |
 | Stores | Without the right `record.keys`, a lossy `store recover` discards every unreadable record that an unacknowledged intent lists, also one that an earlier insertion had confirmed. |
 | Stores | By reading, a member with too little space to convert its Raft log, but enough not to count as full, fails to open instead of serving reads. A conversion never resumes, and that of a large log was not timed. |
 | Stores | By reading, the conversion refuses a Raft log with the gap that `21bc6881` can leave behind [a tail of a higher term](raft-higher-term-tail.md). That member must be emptied. |
-| Simulator | Seeds 237 and 1100 have failed with one late call below the capacity, at a timeout of 200 ms. |
 | Reservations | A pass just before the grace period of an unrecorded reservation ends delays its release by 10 minutes. |
 | Replicas | The fix for the reserved sessions that a paused group host [failed](fetch.md) has not run on 60 machines. |
 | Replicas | From idle, the first second at 40,000/s has up to four times the later p99. [Filling the pools](shedding.md#a-sudden-load) is the suspect. |
-| Simulator | `unequally_slow_devices_share_the_load_with_few_hedges` and `queue_that_both_replicas_share_does_not_divide_the_load_for_long` miss their limits with one of five seeds. |
+| Simulator | `unequally_slow_devices_share_the_load_with_few_hedges` and `queue_that_both_replicas_share_does_not_divide_the_load_for_long` [miss their limits](soak.md#tests-that-depend-on-their-seed) with two of nine seeds. |

@@ -68,13 +68,23 @@ Each is removed from outside, by altering messages, snapshots or saves. The seed
 
 With real sessions, witnesses that agree with everything give `not_found` after a signature and admit a restored Raft cluster, and a sweep that deletes every old record loses a live reservation.
 
-| Not shown | Why |
+Eight further safeguards of the design were later removed from the source itself, once, each for seeds 0 to 999 and the tests of `nestsig-chain` and of the coordinator's durability.
+
+| Removed | Failing seeds | Failing tests |
+|---|---|---|
+| The witness's comparison of branches | 165 | 2 |
+| The comparison of hashes in the confirmation | 130 | At least 4 |
+| The confirmation of a joint list | 1: a second signature in seed 474 | None |
+| The stored base | 1: a stall in seed 103 | 1 |
+| The coordinator's comparison of branches | The run did not end, and was stopped after 5 CPU minutes. | 1 |
+| A write's precondition | **None** | 2 |
+| Adoption only if no stream goes back | **None** | None, until `witness_adopts_no_checkpoint_with_more_commits_in_which_a_stream_goes_back` |
+| The new list's precondition | **None** | None, until `copy_that_lacks_a_confirmed_commit_gets_no_new_list` |
+
+| Not removed | Why |
 |---|---|
-| Adoption only if no stream goes back | It was planted, and 600 seeds gave no wrong answer. |
-| The branch check at the witness and at the coordinator, separately | One alteration of the reply removes both. |
 | Changed rows in the digest; durable snapshots | They belong to the stores, whose own tests cover the first. |
-| The confirmation of a joint list; the new list's precondition; the stored base; one stale witness per call | Not planted. |
-| A write's precondition on an earlier result | The code has none. Every result that a write relies on is confirmed, so a fresh snapshot has it. |
+| One stale witness per call | It is an assumption, and has no code. |
 
 ## Tests that had passed by chance
 
