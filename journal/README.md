@@ -68,6 +68,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [job-scheduling](job-scheduling.md) | Arithmetic on the I/O thread, on workers or at idle priority |
 | [coordinator-io-thread](coordinator-io-thread.md) | 100,000 sessions/s on two coordinators |
 | [profile-guided-build](profile-guided-build.md) | A build that fails the constant-time check, and other attempts at a cheaper session |
+| [final-speed](final-speed.md) | One machine against `21bc6881`, in runs of full length |
 | [other-paths](other-paths.md) | Other clients and stores, copies of a store, and different trees over one fleet |
 | [client-interfaces](client-interfaces.md) | The cost of each client interface |
 | [multi-machine](multi-machine.md) | Bottlenecks and faults on separate machines |
