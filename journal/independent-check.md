@@ -54,37 +54,39 @@ An *episode* is one fault, a pair, or a burst of 12 that overlap three at a time
 A rollback of the store together with all its witnesses violated 12 rules, with 170 answers that denied a record and 9 IDs with two outcomes.
 With `fsync` disabled, a power loss left a coordinator that refused to serve.
 
-### Results at `afb7d961`
+### Results at `31f0878e`
+
+The 21 clusters took 21 minutes on eight cores, and broke no rule. None happened to meet the open bug, which its own reproduction still shows.
 
 | | Embedded | Replicated | PostgreSQL |
 |---|---|---|---|
-| Calls | 1,082,551 | 1,296,438 | 1,233,028 |
-| Session IDs | 213,187 | 246,932 | 240,889 |
-| Verified signatures | 138,517 | 180,021 | 164,348 |
-| Verified partial signatures | 73,901 | 77,189 | 76,206 |
-| Partial signatures in the leaves' frames | 895,431 | 951,363 | 948,775 |
-| Reservations | 50,846 | 51,174 | 50,854 |
-| Of these, lost | 5,744 | 3,572 | 4,161 |
-| Single faults | 147 | 164 | 171 |
-| Pairs | 88 | 65 | 73 |
-| Bursts | 8 | 8 | 8 |
-| **All faults** | 419 | 390 | 413 |
-| Kills and SIGTERM | 64 | 49 | 70 |
-| Pauses | 42 | 52 | 51 |
-| Partitions and packet loss | 93 | 82 | 95 |
-| Power losses | 61 | 58 | 66 |
-| Old disks, with the old-disk test | 22 | 30 | 27 |
-| Empty disks | 13 | 20 | 7 |
-| Failing, stalled and full disks | 48 | 52 | 27 |
-| Memory snapshots and clones | 33 | 21 | 22 |
-| Forks, failovers and accepted losses | 8 | 4 | 13 |
-| Changes of members or store witnesses | 1 | 4 | 3 |
-| Corrupt, slow and holding signers | 20 | 14 | 11 |
-| Overloads | 5 | 3 | 4 |
-| Upgrade steps | 9 | 1 | 17 |
-| Of the kills, pauses, partitions and power losses, those of a whole site | 17 | 14 | 21 |
+| Calls | 1,142,345 | 1,431,503 | 1,237,961 |
+| Session IDs | 230,309 | 260,504 | 246,100 |
+| Verified signatures | 145,078 | 182,983 | 165,338 |
+| Verified partial signatures | 78,961 | 84,572 | 83,060 |
+| Partial signatures in the leaves' frames | 974,246 | 988,812 | 986,646 |
+| Reservations | 54,065 | 56,594 | 54,828 |
+| Of these, lost | 5,402 | 5,105 | 4,066 |
+| Single faults | 144 | 183 | 168 |
+| Pairs | 92 | 77 | 75 |
+| Bursts | 7 | 8 | 8 |
+| **All faults** | 412 | 433 | 414 |
+| Kills and SIGTERM | 68 | 71 | 63 |
+| Pauses | 51 | 38 | 46 |
+| Partitions and packet loss | 111 | 78 | 105 |
+| Power losses | 47 | 65 | 58 |
+| Old disks, with the old-disk test | 21 | 38 | 30 |
+| Empty disks | 9 | 19 | 6 |
+| Failing, stalled and full disks | 29 | 46 | 25 |
+| Memory snapshots and clones | 34 | 26 | 32 |
+| Forks, failovers and accepted losses | 6 | 3 | 11 |
+| Changes of members or store witnesses | 4 | 4 | 1 |
+| Corrupt, slow and holding signers | 17 | 14 | 15 |
+| Overloads | 6 | 4 | 5 |
+| Upgrade steps | 9 | 27 | 17 |
+| Of the kills, pauses, partitions and power losses, those of a whole site | 23 | 16 | 11 |
 
-Before that, the same check ran on `38f504b0` with about 11 million calls and 3,800 faults. Those runs included a `retention_s` of 1 s, four times the load, and mostly idle stores.
+The same clusters ran on `afb7d961` with 3,612,017 calls and 1,222 faults, and found that bug. Before that, the check ran on `38f504b0` with about 11 million calls and 3,800 faults, which included a `retention_s` of 1 s, four times the load, and mostly idle stores.
 
 On 60 machines, `afb7d961` ran with five coordinators, shared reservations and slow leaves, at 15,000 ordinary sessions per second and 4,000 of channel updates. The seven faults were
 power losses of the Raft leader, of a signers', a groups' and a witnesses' host and of all coordinators at once, and two partitions. The recorder ran beside that load, and read back a sample of it.
