@@ -129,7 +129,7 @@ With that interval from the start, the first second had 105. Three estimates tha
 ## Targets
 
 These figures are from `cb01160c` or a parent of it, with the switches of the previous section: `large.toml` with delayed replies on 32 threads without IFMA, in single runs. Times are in ms.
-[Performance](../docs/performance.md) has the full-length runs of later code, and the next section has other trees.
+[Performance](../docs/performance.md) and [final-speed](final-speed.md) have the full-length runs of later code, and the next section has other trees.
 
 | Target | Verdict | Figure |
 |---|---|---|

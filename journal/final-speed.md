@@ -30,7 +30,7 @@ the highest held rate and the lowest other one. So each held rate rests on one r
 | p99 with held requests ÷ healthy p99, 10 ms links | 1.85 | 3.5 to 3.6, against 2.9 to 3.0 | Missed. Both latencies fell, and the healthy one by more. |
 | Two signers and three coordinators, 100,000/s for 60 s | p99 within 100 | 73, in one run | Met |
 
-The attempts and the roofline for the CPU time and the held rate are in [profile-guided-build](profile-guided-build.md), and those for held requests in [hedging](hedging.md).
+The attempts and the roofline for the CPU time and the held rate are in [profile-guided-build](profile-guided-build.md), and earlier ones for held requests in [hedging](hedging.md).
 At 4,000/s the coordinators save 27%, groups and signers 4 to 7%, and the witnesses cost 75% more, since they now include the store's.
 
 Runs of 5 s flatter both builds: the new one held 10,500/s in them, and not 10,200/s for 50 s.
@@ -44,9 +44,13 @@ Single runs of `afb7d961` on a second machine of that kind, each beside ordinary
 | p99 at 4,000/s ÷ that of ordinary sessions | 2 | 77 ÷ 23.5 = 3.3 | 95 ÷ 28.3 = 3.4 | 94 ÷ 28.7 = 3.3 |
 | CPU ÷ that of ordinary sessions | 1.25 | 1.30 | 1.57 | 1.22, without the server |
 | Held rate ÷ that of ordinary sessions | 50% | Not measured | No run held it | Not measured |
-| Signed at 22,000/s ÷ signed at 8,000/s, 15 s each | 80% | Not measured | 4,309 ÷ 6,438 = 67%, with 7% of steal time | Not measured |
+| Signed at 22,000/s ÷ signed at 8,000/s, 15 s each | 80% | Not measured | 6,189 ÷ 6,132 = 101% on a third machine; 4,309 ÷ 6,438 = 67% with 7% of steal time | Not measured |
 
-Replicated, the slowest call had a p99 of 100.4 at 4,000/s, 106 at 4,900/s, and 228 at 3,900/s with 1% of steal time. In each overloaded run, about 700 calls ended as `outcome_unknown`.
+Replicated, the slowest call had a p99 of 100.4 at 4,000/s, 106 at 4,900/s, and 228 at 3,900/s with 1% of steal time. In each overloaded run, 300 to 730 calls ended as `outcome_unknown`.
+
+## Discarded runs
+
+The first runs of HTTP, unary gRPC and synced audit logs had 14 to 28% of steal time, and a p99 of 109, 49 and 131 at 4,000/s. The published ones repeat them on the third machine.
 
 ## With IFMA
 

@@ -38,6 +38,7 @@ Each row depends on one of the two changes. Thousands of records per second with
 | First start with two empty members | 215; 245; 221 | 387; 408; 412 |
 | One empty member | 248; 281; 269 | 440; 449; 463 |
 
+The first version of the scan could not read a read-only store of `9d3e81e`, which the tests of released stores found.
 The benchmark's random IDs gained as much, but 95% of them are inserted in order. Values that are really scattered still cost a block read each, which was not timed.
 
 What remains is the receiver's single thread, with a flat profile: memtable insertions, the log's checksums and the invalidation of absent keys. Two ways past it were not built:
