@@ -119,6 +119,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 
 | Entry | Subject |
 |---|---|
+| [targets](targets.md) | Every target since `21bc6881`, as met or missed |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found |
 | [fault-harness](fault-harness.md) | The promises checked on real processes |
 | [soak](soak.md) | An hour of faults with each process's memory, 10,000 seeds, fuzzing, and a second reading of changed tests |

@@ -29,6 +29,8 @@ The tree was `custody.toml` without replicas, in a debug build of `38dc704d`. Th
 At `b599022e`, with `--signer-replicas 3 --group-replicas 2 --coordinators 3`, a signer's replicas share their reservations. Each replica of one signer then restarted at that same point of a payment of
 the unmodified peer, and every payment completed **without a reconnection**. The custodian's opening, the three kinds of close, the dropped connections and the killed service passed there too.
 
+At `31f0878e`, in a release build on Node.js 20.20.2, the ten cases without replicas passed again.
+
 The trial checks each broadcast's signature with beignet's own libraries. Bitcoin Core's script interpreter (py-bitcoinkernel 0.1.0a5) then accepted all 47 transactions, and none with an amount that was off by one.
 
 A payment took about 2.0 s, of which the node waited 0.27 s for its six calls to the service. The machine's load average was about 100 on 32 cores, so these are no benchmark.

@@ -33,6 +33,8 @@ threads without IFMA. Both commits precede the binding of reserved nonces. They 
 The skipped query gains about 6%, which is within the first row's range, and the runs differ in length. The guess that this fourth trip through the tree would
 dominate was wrong. The machine averaged 25 busy cores, of which the signer's process had 2.7 during updates. The split of the latency was not traced.
 
+At `31f0878e`, one run of 60 s on 24 threads with IFMA had no failure in 119,672 updates, with 104, 211 and 301 ms, 1.25 ms of CPU and 0.8 GB. That machine differs, so it is no ratio.
+
 Opening all channels took 58 to 60 s, recovering their 187 MB 1.2 to 2.1 s, and removing them 14 to 16 s. The peak memory was 1.3 GB, or 11 KB per channel with the
 peer's state. A `BTreeMap` with one funding allocates space for eleven, so fundings are now boxed. With 20,000 channels, that lowered the peak from 203 to 121 MB (one run each, dev profile).
 

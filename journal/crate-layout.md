@@ -7,7 +7,7 @@ coordinator rebuilt everything, and the simulator could not reach what lived in 
 `nestsig-coordinator`, `nestsig-server`, `nestsig-store-rocksdb`, `nestsig-store-postgres` and `nestsig-backup`. All 1,097 Rust tests passed after it.
 `nestsig-chain` came with the [store witnesses](store-witnesses.md).
 
-**Size.** The three original directories had 41,269 lines. The `src` directories of the crates that came from them have about 51,000, against a goal of 38,000.
+**Size.** The three original directories had 41,269 lines. The `src` directories of the crates that came from them have about 53,000, against a goal of 38,000.
 The deleted bookmarks and checks did not outweigh the chain, the table of bindings, fetches, reconciliation and the session history.
 
 **Import cycles.** A script that follows the `use` lines of `nestsig-coordinator` found one cycle of 35 files. Five imports caused it: two types of events that lived with their producers, two uses

@@ -100,7 +100,7 @@ In the recorder's own load, only the 17 nonces that it had raced for were lost, 
 | A wrong counterparty part answers `invalid_request`, but the manual said `failed`. A node that followed its table had no action for that answer. | The manual, since its last rewrite | Corrected |
 | A PostgreSQL coordinator that resumes from a memory snapshot loses the reservations that were in progress at the snapshot, and their sessions name a healthy signer. | The product | [Open](bugs/reservations/resumed-coordinator-cancels-reservations.md). The checker now counts such losses apart. |
 | 14 sessions with a shared reservation recorded `timeout` although a replica worked. | The checker: those that were traced had lost their nonce when a whole signer restarted. Twelve resemble the known issue of a restart while the issuing group is down. | The rule excludes a nonce that may already be lost. |
-| Two reservations were lost by one replica's restart. | The checker: their coordinator had been cut off with that replica, which issued them alone. The one that was traced showed `at_risk`. | The rule excludes reservations from a site's partition. |
+| Two reservations were lost by one replica's restart. Their coordinator had been cut off with that replica, which issued them alone. | The product, [fixed](bugs/reservations/cut-off-coordinator-records-local-nonce.md). The check took it for its own fault. | The counted runs exclude reservations from a site's partition. Without that exclusion, `31f0878e` broke no rule in 20 such partitions and 57 kills of a replica, with 305,875 calls. |
 | A reservation answered `expired` without an end. | The checker: 30 s earlier, a query without an answer could have recorded its loss. | The rule allows that. |
 | A session named its missing leaf, but answered `outcome_unknown`. | The checker: the store needed over 200 ms, and the repeat answered `failed`. | The rule requires only the culprit. |
 | About 730 answers were 0.5 s or more late. | The test machine and the harness: coordinators without a core, the recorder's own queue at four times the load, a dead connection after a power loss, and a snapshot that hung. 314 were not traced: they preceded the measurement of that wait, and 304 came from a run that shared its cores by mistake. | The rule subtracts a coordinator's measured wait for a core. |
