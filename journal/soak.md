@@ -16,8 +16,10 @@ new option `--long-lived` gives twelve of them only pauses, delays and corruptio
 | Code, seed | Sessions | Calls | Faults | Median of the minutes' p50; p99 | Violations | Starved answers |
 |---|---|---|---|---|---|---|
 | `38f504b0`, 1 | 575,104 | 3,462,070 | 2,143 | 95; 302 ms | **29** of `blame`, in one episode of 2 s | 0 |
+| `afb7d961`, 2 | 576,932 | 3,473,036 | 2,145 | 128; 356 ms | **None** | 0 |
 
-That episode was a [bug, now fixed](bugs/reservations/reservations-return-to-slow-replica.md). It left 30 reservations without an answer in time. No reservation was lost, and every ID was read back.
+That episode was a [bug, now fixed](bugs/reservations/reservations-return-to-slow-replica.md). It left 30 reservations without an answer in time. In the second hour, the first call of every session was signed in time.
+Neither run lost a reservation, and both read their IDs back at the end. The harness measured stalls of at least 100 ms for 13 and 21 minutes, so these latencies say little about an idle machine. `31f0878e` has two later fixes, and did not run for an hour.
 
 ### Memory
 
@@ -26,12 +28,17 @@ Anonymous resident MiB. Mapped files add about 30, and 42 at a coordinator.
 | Long-lived process | Code | Start | 10 min | 20 | 30 | 40 | 50 | End |
 |---|---|---|---|---|---|---|---|---|
 | Coordinator | `38f504b0` | 84 | 398 | 561 | 626 | 712 | 757 | 765 |
+| | `afb7d961` | 83 | 443 | 598 | 671 | 738 | 770 | 804 |
 | Active group `ops.0` | `38f504b0` | 13 | 42 | 63 | 64 | 65 | 66 | 67 |
+| | `afb7d961` | 13 | 44 | 63 | 64 | 65 | 66 | 66 |
 | Active signer `ops-1.0` | `38f504b0` | 15 | 43 | 62 | 64 | 65 | 67 | 67 |
+| | `afb7d961` | 17 | 47 | 64 | 65 | 67 | 68 | 68 |
 | Standby signer `ops-1.1` | `38f504b0` | 14 | 24 | 30 | 36 | 43 | 49 | 54 |
+| | `afb7d961` | 14 | 20 | 26 | 32 | 40 | 45 | 54 |
 | Witness; store witness | `38f504b0` | 8; 9 | 9; 11 | 9; 12 | 9; 12 | 9; 12 | 9; 12 | 9; 12 |
+| | `afb7d961` | 8; 9 | 9; 11 | 9; 12 | 9; 12 | 10; 12 | 10; 12 | 10; 12 |
 
-**Signers and groups fill the cache of derived keys.** Each session here has a new counterparty key, so 122,880 entries take about a quarter of an hour, and 45 MiB. The growth then stops. A standby
+**Signers and groups fill the cache of derived keys.** Each session here has a new counterparty key, so 122,880 entries take about a quarter of an hour, and 45 MiB. They then gain 3 to 5 MiB in 40 minutes. A standby
 signs less, and fills it more slowly. The first guesses, kept replies and remembered cancellations, have limits of a few MiB.
 
 **A coordinator also fills the store's block cache of 256 MiB, and its memtables.** The growth from 189 to 241 MiB that an earlier run showed in 16 minutes is within those limits. To fill them sooner, a second cluster
@@ -44,7 +51,7 @@ of `38f504b0` had `cache_mib = 8`, two signers and no faults, and signed 1,500,7
 | Member 2 | 153, 38 | 245, 46 | 278, 49 | 293, 49 | 308, 49 | 297, 49 |
 
 Over the last 900,000 sessions, they gained 16 to 33 MiB and fell again several times, so a leak would be below 40 bytes per session. Those limits do not explain about 200 MiB of the hour's coordinator, or the 110 MiB more of member 1.
-Both had about 20 more threads. Raft's blocking pool starts one whenever none is idle, up to 512, and never ends one, and mimalloc keeps a heap for each. That cause is **not proven**, and nothing was changed.
+Both had about 20 more threads. Raft's blocking pool starts one whenever none is idle, up to 512, and never ends one, and mimalloc keeps a heap for each. That cause is **not proven**, and nothing was changed. The coordinator gained 8 and 34 MiB in the two hours' last 10 minutes, so **neither hour shows its plateau**.
 The harness itself grows by 50 MiB per minute, since it keeps every session's state.
 
 ## The simulator
