@@ -65,7 +65,7 @@ optimized, with assertions and overflow checks. The 10,000 first seeds of `store
 | 365 | An unexplained loss | Three coordinators had one reserved session, a top-level device without binding signed once, and a concurrent erasure took the ID. The checker knew that cause only for other error codes. | It accepts a `conflict` if the ID was erased after the call began. The manual lists the cause again. |
 | 2996, 3519 | An unexplained `interrupted` | The simulator itself had sent a rolled-back signer another request for that nonce. | It records each such request, which then counts for that signer and message alone. |
 
-The last two rows widen checkers, for causes that the manual lists. Only their author has read them. Seeds 237 and 1100 pass, but no change was made for them, so the
+The last two rows widen checkers, for causes that the manual lists. Another model has read each, and agrees. Seeds 237 and 1100 pass, but no change was made for them, so the
 [late call at half of the capacity](bugs/blame/hedges-use-up-spare-capacity.md) may return with other random draws.
 
 A third of a seed's time went to libsecp256k1, which derived the same keys for every answer, and signers' metrics were collected up to twice per step. With a cache and one

@@ -13,7 +13,8 @@ Most rows rest on one run. Each linked entry has the method, the other runs and 
 | 10,000 seeds pass without a new excuse | [All pass](soak.md#the-simulator), after one fix of the product. Two rules were widened, for causes that the manual lists. | **Missed** in its second half |
 | An independent check on each store, with single faults, pairs and the upgrade | [3.8 million calls and 1,259 faults](independent-check.md) broke no rule. It found the first row's bug. | Met |
 | The same on many machines | 289,263 calls and 7 faults, beside 19,000 sessions/s, at `afb7d961` | Met, with fewer rules and a fifth of the target rate |
-| An hour of faults, with each process's memory | See [the hour](soak.md#the-hour), at `afb7d961`. About 200 MiB of a coordinator's growth is unexplained. | Run |
+| An hour of faults, with each process's memory | [No violation](soak.md#the-hour) in 576,932 sessions and 2,145 faults at `afb7d961`. The coordinator reached 804 MiB and still grew, and about 200 MiB of that is unexplained. | Met for the promises, **missed** for memory |
+| The simulator finds each removed safeguard of the store witnesses | All 26 planted removals, and [four of eight further ones](store-witness-simulation.md#removed-safeguards). Unit tests find the other four. | **Missed** |
 | Fuzzing of the new parsers | [Ten targets](soak.md#fuzzing), and no bug in the product | Met |
 
 ## [Channel updates](final-speed.md#channel-updates)
