@@ -33,6 +33,7 @@ and with [twelve benchmark scenarios](held-rate.md) that older entries use.
 | [client-verification](client-verification.md) | Pinned keys, and verifying a coordinator's answers |
 | [api-quotas](api-quotas.md) | What a peer can make the API hold |
 | [approver](approver.md) | Limits on wallet spends and channels, against a node that lies |
+| [approver-accounting](approver-accounting.md) | What a channel's commitments and splices count |
 | [psbt-policy-data](psbt-policy-data.md) | Showing a large transaction to an approver |
 | [session-history](session-history.md) | Listing sessions without an index entry for each, and naming the slow node |
 | [psbt-version-2](psbt-version-2.md) | Why version 2 is converted around the `bitcoin` crate |

@@ -27,6 +27,8 @@ since a lie only yields a useless signature. But the wallet would then fund whic
 
 ## Counting decreases
 
+[A later design](approver-accounting.md) replaced the chosen option, and keeps the rules for a splice's outputs.
+
 A payment appears in both sides' commitments, and during a splice on several funding outputs.
 
 | Option | Problem |

@@ -135,7 +135,13 @@ async fn main() {
     let requests = sessions.par_iter().map(|&Session { channel, number, is_large, .. }| {
         let build_request =
             if is_large { Channel::request_full_commitment } else { Channel::request_commitment };
-        build_request(&get_channel(channel), number % 2 == 1, number, BALANCE_SAT - number)
+        // In the peer's commitment, the outgoing HTLCs would count as payments.
+        build_request(
+            &get_channel(channel),
+            is_large || number % 2 == 1,
+            number,
+            BALANCE_SAT - number,
+        )
     });
     let requests: Vec<_> = requests.collect();
 

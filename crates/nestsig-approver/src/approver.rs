@@ -97,6 +97,11 @@ impl Approver {
         }))
     }
 
+    /// Returns the policy in force.
+    pub fn get_policy(&self) -> Arc<Policy> {
+        self.rules.lock().policy.clone()
+    }
+
     /// Applies `policy` to the calls that arrive from now on.
     pub fn set_policy(&self, policy: Policy) {
         let rules = Rules { policy: policy.into(), questions: RecentEntries::new() };

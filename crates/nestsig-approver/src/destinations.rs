@@ -1,6 +1,7 @@
 //! The scripts that a list of addresses and descriptors stands for.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::secp256k1::{All, Secp256k1};
@@ -11,54 +12,105 @@ use miniscript::{Descriptor, DescriptorPublicKey, ForEachKey};
 use nestsig_musig::{GroupKey, PublicKey};
 use rayon::prelude::*;
 
+/// Descriptor functions that `miniscript` lacks.
+const UNSUPPORTED_FUNCTIONS: [&str; 3] = ["sortedmulti_a(", "rawtr(", "raw("];
+/// The prefixes of SLIP-132, which descriptors do not use.
+const SLIP_132_PREFIXES: [&str; 8] =
+    ["ypub", "zpub", "Ypub", "Zpub", "upub", "vpub", "Upub", "Vpub"];
+
+/// The scripts of descriptors with a wildcard, by their text and `derivation_count`.
+pub(crate) type Expansions = HashMap<(String, u32), Arc<HashSet<ScriptBuf>>>;
+
 #[derive(Default)]
-pub(crate) struct Destinations(HashSet<ScriptBuf>);
+pub(crate) struct Destinations {
+    scripts: HashSet<ScriptBuf>,
+    pub(crate) expansions: Expansions,
+}
 
 impl Destinations {
-    /// Expands each wildcard to the indexes below `derivation_count`. An error names `field` and
-    /// the entry's index but not its text, which could be a secret key.
-    pub(crate) fn parse<'a>(
+    /// Expands each wildcard to the indexes below `derivation_count`, unless `previous` has it. An
+    /// error names `field` and the entry's index but not its text, which could be a secret key.
+    pub(crate) fn parse(
         field: &str,
-        entries: impl IntoIterator<Item = &'a String>,
+        entries: &[String],
         network: Network,
         derivation_count: u32,
+        previous: &Expansions,
     ) -> Result<Self> {
-        let mut scripts = HashSet::new();
-        for (index, entry) in entries.into_iter().enumerate() {
-            let result = match entry.contains('(') {
-                true => expand_descriptor(entry.trim(), derivation_count),
-                false => parse_address(entry.trim(), network).map(|script| vec![script]),
+        let mut destinations = Self::default();
+        for (index, entry) in entries.iter().map(|entry| entry.trim()).enumerate() {
+            let list_scripts = || {
+                parse_entry(entry, network, derivation_count)
+                    .with_context(|| format!("{field}[{index}]"))
             };
-            scripts.extend(result.with_context(|| format!("{field}[{index}]"))?);
+            if !entry.contains('*') {
+                destinations.scripts.extend(list_scripts()?);
+                continue;
+            }
+            let key = (entry.into(), derivation_count);
+            let scripts = match previous.get(&key) {
+                Some(scripts) => scripts.clone(),
+                None => HashSet::from_iter(list_scripts()?).into(),
+            };
+            destinations.expansions.insert(key, scripts);
         }
-        Ok(Self(scripts))
+        Ok(destinations)
+    }
+
+    fn list_sets(&self) -> impl Iterator<Item = &HashSet<ScriptBuf>> {
+        self.expansions.values().map(Arc::as_ref).chain([&self.scripts])
     }
 
     pub(crate) fn contains_script(&self, script: &Script) -> bool {
-        self.0.contains(script)
+        self.list_sets().any(|scripts| scripts.contains(script))
     }
 
     pub(crate) fn count_scripts(&self) -> usize {
-        self.0.len()
+        self.list_sets().map(HashSet::len).sum()
     }
 }
 
+fn parse_entry(text: &str, network: Network, derivation_count: u32) -> Result<Vec<ScriptBuf>> {
+    if !text.contains('(') {
+        return Ok(vec![parse_address(text, network)?]);
+    }
+    let body = strip_checksum(text)?;
+    if let Some(address) = body.strip_prefix("addr(").and_then(|rest| rest.strip_suffix(')')) {
+        return Ok(vec![parse_address(address, network)?]);
+    }
+    if let Some(name) = UNSUPPORTED_FUNCTIONS.iter().find(|name| body.contains(*name)) {
+        bail!("{name}) is not supported, so list its addresses instead");
+    }
+    for word in body.split(['(', ',', ']']) {
+        if let Some(prefix) = SLIP_132_PREFIXES.iter().find(|prefix| word.starts_with(*prefix)) {
+            bail!("expected an xpub or tpub, got a SLIP-132 {prefix}");
+        }
+    }
+    expand_descriptor(body, derivation_count)
+}
+
 fn parse_address(text: &str, network: Network) -> Result<ScriptBuf> {
+    // `Address` reads whatever is no valid Bech32 as Base58, and reports only the latter's error.
+    if ["bc1", "tb1", "bcrt1"].iter().any(|prefix| text.to_lowercase().starts_with(prefix)) {
+        bitcoin::bech32::segwit::decode(text).context("expected a Bech32 address")?;
+    }
     let address: Address<_> = text.parse().context("expected an address or a descriptor")?;
     Ok(address.require_network(network)?.script_pubkey())
+}
+
+fn strip_checksum(text: &str) -> Result<&str> {
+    let Some((body, checksum)) = text.split_once('#') else { return Ok(text) };
+    ensure!(checksum == desc_checksum(body)?, "the checksum does not match");
+    Ok(body)
 }
 
 /// Returns one descriptor per participant of a `tr(musig(...))`, each with that participant as its
 /// internal key, since `miniscript` has no `musig()`. Any other descriptor is returned as it is.
 fn split_participants(text: &str) -> Result<Vec<String>> {
-    let (body, checksum) =
-        text.split_once('#').map_or((text, None), |parts| (parts.0, Some(parts.1)));
-    let Some((keys, rest)) = body.strip_prefix("tr(musig(").and_then(|rest| rest.split_once(')'))
+    let Some((keys, rest)) = text.strip_prefix("tr(musig(").and_then(|rest| rest.split_once(')'))
     else {
         return Ok(vec![text.into()]);
     };
-    let expected = desc_checksum(body)?;
-    ensure!(checksum.is_none_or(|actual| actual == expected), "the checksum does not match");
     ensure!(
         rest.starts_with([',', ')']),
         "musig()/i, a key derived from the aggregate, is not supported"

@@ -8,6 +8,7 @@ mod approver;
 mod config;
 mod destinations;
 mod inspection;
+mod lists;
 mod policy;
 mod recent;
 mod server;

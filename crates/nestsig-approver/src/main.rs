@@ -1,8 +1,9 @@
 //! The `nestsig-approver` binary.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::{Arc, Weak, mpsc};
 
 use anyhow::Result;
 use clap::Parser;
@@ -43,22 +44,37 @@ async fn serve_signers(Arguments { config_path }: Arguments, mut signals: Signal
     let approver = Approver::open(&config)?;
     let (address, server) = bind_server(&config, approver.clone())?;
     print_line(format_args!("listening on {address}"))?;
+    // A load can take a minute, so it has a thread that the exit does not wait for.
+    let (reload_sender, reload_requests) = mpsc::sync_channel(1);
+    let reload_rules = move || {
+        for approver in reload_requests {
+            reload_policy(&approver, &config_path);
+        }
+    };
+    std::thread::Builder::new().name("reload".into()).spawn(reload_rules)?;
     let handle_signals = async {
         while matches!(signals.receive_request().await, SignalRequest::Reload) {
-            let path = config_path.clone();
-            match tokio::task::spawn_blocking(move || Policy::load(&Config::load(&path)?)).await? {
-                Ok(policy) => {
-                    approver.set_policy(policy);
-                    tracing::info!("reloaded the rules");
-                }
-                Err(error) => tracing::error!("the previous rules stay in force: {error:#}"),
-            }
+            // If a request is waiting, its load will read the same files.
+            drop(reload_sender.try_send(Arc::downgrade(&approver)));
         }
-        Ok(())
     };
     tokio::select! {
         result = tokio::spawn(server) => Ok(result??),
-        result = handle_signals => result,
+        () = handle_signals => Ok(()),
+    }
+}
+
+/// Holds no strong reference during the load, so that the exit closes the state.
+fn reload_policy(approver: &Weak<Approver>, config_path: &Path) {
+    let Some(previous) = approver.upgrade().map(|approver| approver.get_policy()) else { return };
+    match Config::load(config_path).and_then(|config| previous.reload(&config)) {
+        Ok(policy) => {
+            if let Some(approver) = approver.upgrade() {
+                approver.set_policy(policy);
+                tracing::info!("reloaded the rules");
+            }
+        }
+        Err(error) => tracing::error!("the previous rules stay in force: {error:#}"),
     }
 }
 

@@ -4,15 +4,16 @@ use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use bitcoin::{Network, OutPoint, Script};
-use nestsig_config::{Name, files, read_enrollments};
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Network, Script};
+use nestsig_config::{Name, read_enrollments};
 use nestsig_host::settings::parse_key;
 use nestsig_musig::{GroupKey, PublicKey};
 use rayon::prelude::*;
 
 use crate::config::{ChannelsConfig, Config, WalletConfig, contains_channel};
-use crate::destinations::Destinations;
+use crate::destinations::{Destinations, Expansions};
+use crate::lists::{ExistingChannels, read_lines};
 use crate::state::Limits;
 
 /// In `allowed_destinations`, stands for every script.
@@ -41,17 +42,29 @@ pub(crate) struct WalletPolicy {
 pub(crate) struct ChannelPolicy {
     pub(crate) config: ChannelsConfig,
     pub(crate) basepoints: HashSet<Basepoints>,
-    /// Our balance in satoshis, by key index and funding output.
-    pub(crate) existing_channels: HashMap<(u32, OutPoint), u64>,
+    pub(crate) existing_channels: ExistingChannels,
     close_destinations: Destinations,
 }
 
 impl Policy {
     /// Reads the files that `config` names, and expands its descriptors.
     pub fn load(config: &Config) -> Result<Self> {
+        Self::load_with_expansions(config, &Expansions::new())
+    }
+
+    /// Like [`Self::load`], but takes the scripts of unchanged descriptors from `self`.
+    pub fn reload(&self, config: &Config) -> Result<Self> {
+        let wallet_lists = (self.wallet.iter())
+            .flat_map(|wallet| wallet.allowed_destinations.iter().chain([&wallet.change]));
+        let lists = self.channels.iter().map(|channels| &channels.close_destinations);
+        let expansions = lists.chain(wallet_lists).flat_map(|list| list.expansions.clone());
+        Self::load_with_expansions(config, &expansions.collect())
+    }
+
+    fn load_with_expansions(config: &Config, previous: &Expansions) -> Result<Self> {
         let network = config.network.into();
         let parse_destinations = |field, entries: &[String]| {
-            Destinations::parse(field, entries, network, config.derivation_count)
+            Destinations::parse(field, entries, network, config.derivation_count, previous)
         };
         let wallet = config.wallet.clone().map(|config| {
             let allowed_destinations = (config.allowed_destinations != [ANY_DESTINATION])
@@ -62,9 +75,12 @@ impl Policy {
             let change = parse_destinations("wallet.change", &config.change)?;
             anyhow::Ok(WalletPolicy { config, allowed_destinations, change })
         });
+        let joint_channels =
+            config.wallet.as_ref().map_or(&[][..], |wallet| &wallet.joint_channels);
         let channels = config.channels.clone().map(|config| {
-            let existing_channels =
-                config.existing_channels_file.as_deref().map(read_existing_channels);
+            let existing_channels = (config.existing_channels_file.as_deref()).map(|path| {
+                ExistingChannels::read_file(path, &config.new_channels, joint_channels)
+            });
             anyhow::Ok(ChannelPolicy {
                 basepoints: HashSet::from_iter(read_lines(
                     &config.basepoints_file,
@@ -122,7 +138,7 @@ impl fmt::Display for Policy {
             )?;
         }
         if let Some(ChannelPolicy { basepoints, existing_channels, .. }) = &self.channels {
-            let (set_count, channel_count) = (basepoints.len(), existing_channels.len());
+            let (set_count, channel_count) = (basepoints.len(), existing_channels.count_outputs());
             write!(formatter, ", basepoint sets: {set_count}, existing channels: {channel_count}")?;
         }
         Ok(())
@@ -142,18 +158,6 @@ fn read_trees(path: &Path) -> Result<HashMap<[u8; 33], GroupKey>> {
     trees.collect()
 }
 
-/// Parses the fields of each line. `#` starts a comment.
-fn read_lines<T: Send>(path: &Path, parse_fields: fn(&[&str]) -> Result<T>) -> Result<Vec<T>> {
-    let text = files::read_text(path)?;
-    let results =
-        Vec::from_iter(text.lines()).into_par_iter().enumerate().filter_map(|(index, line)| {
-            let fields = Vec::from_iter(line.split('#').next()?.split_whitespace());
-            let describe_line = || format!("{}, line {}", path.display(), index + 1);
-            (!fields.is_empty()).then(|| parse_fields(&fields).with_context(describe_line))
-        });
-    results.collect()
-}
-
 fn parse_basepoints(fields: &[&str]) -> Result<Basepoints> {
     ensure!(fields.len() == 4, "expected 4 basepoints, got {}", fields.len());
     let points = fields.iter().map(|field| {
@@ -161,24 +165,4 @@ fn parse_basepoints(fields: &[&str]) -> Result<Basepoints> {
         Ok(PublicKey::from_bytes(&bytes)?.to_bytes())
     });
     Ok(points.collect::<Result<Vec<_>>>()?.concat())
-}
-
-fn read_existing_channels(path: &Path) -> Result<HashMap<(u32, OutPoint), u64>> {
-    let entries = read_lines(path, |fields| {
-        let [channel, outpoint, balance] = fields else {
-            bail!(
-                "expected KEY_INDEX TXID:OUTPUT_INDEX OUR_BALANCE_SAT, got {} fields",
-                fields.len()
-            );
-        };
-        let key =
-            (channel.parse().context("KEY_INDEX")?, outpoint.parse().context("TXID:OUTPUT_INDEX")?);
-        Ok((key, balance.parse().context("OUR_BALANCE_SAT")?))
-    })?;
-    let mut channels = HashMap::new();
-    for (key @ (_, outpoint), balance_sat) in entries {
-        let is_new = channels.insert(key, balance_sat).is_none();
-        ensure!(is_new, "{}: {outpoint} appears twice", path.display());
-    }
-    Ok(channels)
 }

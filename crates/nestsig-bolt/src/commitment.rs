@@ -7,7 +7,7 @@ use bitcoin::{Amount, Sequence, Transaction, TxIn, TxOut};
 
 use crate::error::{ensure_valid, require_field};
 use crate::scripts::CommitmentKeys;
-use crate::{ChannelParameters, Commitment, Party, Result};
+use crate::{ChannelParameters, Commitment, Htlc, Party, Result};
 
 /// BOLT 2's limit on `max_accepted_htlcs`.
 const MAX_HTLCS_PER_DIRECTION: usize = 483;
@@ -17,15 +17,38 @@ const HTLC_WEIGHT: u64 = 172;
 const ANCHOR_SAT: u64 = 330;
 
 impl Commitment {
+    /// Returns what we pay for the anchors and the fee, without the fee of incoming HTLCs.
+    pub fn compute_local_cost(&self, channel: &ChannelParameters) -> Result<u64> {
+        let (holder, _) = self.get_parties(channel)?;
+        let outgoing_count =
+            self.list_untrimmed_htlcs(holder).filter(|htlc| htlc.is_outgoing).count();
+        Ok(if channel.is_opener { self.compute_opener_cost(outgoing_count) } else { 0 })
+    }
+
+    fn compute_opener_cost(&self, htlc_count: usize) -> u64 {
+        let weight = BASE_WEIGHT + HTLC_WEIGHT * htlc_count as u64;
+        u64::from(self.feerate_per_kw) * weight / 1000 + 2 * ANCHOR_SAT
+    }
+
+    /// Returns the side that can publish the commitment, and the other.
+    fn get_parties<'a>(&self, channel: &'a ChannelParameters) -> Result<(&'a Party, &'a Party)> {
+        let local = require_field("local", &channel.local)?;
+        let remote = require_field("remote", &channel.remote)?;
+        Ok(if self.is_local { (local, remote) } else { (remote, local) })
+    }
+
+    /// HTLC transactions pay no fee, so only the dust limit trims.
+    fn list_untrimmed_htlcs(&self, holder: &Party) -> impl Iterator<Item = &Htlc> + Clone {
+        self.htlcs.iter().filter(|htlc| htlc.amount_msat / 1000 >= holder.dust_limit_sat)
+    }
+
     /// Returns the transaction, and the amount of our balance's output in it.
     pub(crate) fn build_transaction(
         &self,
         channel: &ChannelParameters,
     ) -> Result<(Transaction, u64)> {
         self.validate_fields(channel.capacity_sat)?;
-        let local = require_field("local", &channel.local)?;
-        let remote = require_field("remote", &channel.remote)?;
-        let (holder, other) = if self.is_local { (local, remote) } else { (remote, local) };
+        let (holder, other) = self.get_parties(channel)?;
         let delay_blocks = other.to_self_delay;
         ensure_valid!(
             delay_blocks <= 0xffff,
@@ -35,9 +58,7 @@ impl Commitment {
         let create_output =
             |sat, script_pubkey| TxOut { value: Amount::from_sat(sat), script_pubkey };
 
-        // HTLC transactions pay no fee, so only the dust limit trims.
-        let htlcs =
-            self.htlcs.iter().filter(|htlc| htlc.amount_msat / 1000 >= holder.dust_limit_sat);
+        let htlcs = self.list_untrimmed_htlcs(holder);
         let mut outputs = Vec::new();
         if htlcs.clone().next().is_some() {
             let keys = keys.derive_htlc_keys(holder, other)?;
@@ -46,14 +67,16 @@ impl Commitment {
                 create_output(htlc.amount_msat / 1000, script)
             }));
         }
-        let htlc_count = outputs.len() as u64;
-        let fee_sat =
-            u64::from(self.feerate_per_kw) * (BASE_WEIGHT + HTLC_WEIGHT * htlc_count) / 1000;
+        let htlc_count = outputs.len();
         let mut local_output_sat = 0;
         for (is_local, balance_msat) in
             [(true, self.local_balance_msat), (false, self.remote_balance_msat)]
         {
-            let cost_sat = if is_local == channel.is_opener { fee_sat + 2 * ANCHOR_SAT } else { 0 };
+            let cost_sat = if is_local == channel.is_opener {
+                self.compute_opener_cost(htlc_count)
+            } else {
+                0
+            };
             let amount_sat = (balance_msat / 1000).saturating_sub(cost_sat);
             let (is_holder, has_output) =
                 (is_local == self.is_local, amount_sat >= holder.dust_limit_sat);
@@ -75,7 +98,8 @@ impl Commitment {
         // By amount, then by script. The BOLT's tie-break by expiry only exchanges equal outputs.
         outputs.sort();
 
-        let (opener, acceptor) = if channel.is_opener { (local, remote) } else { (remote, local) };
+        let (opener, acceptor) =
+            if channel.is_opener == self.is_local { (holder, other) } else { (other, holder) };
         let obscured_number = self.number ^ compute_obscuring_factor(opener, acceptor);
         let [upper_bits, lower_bits] =
             [24, 0].map(|shift| (obscured_number >> shift) as u32 & 0x00ff_ffff);

@@ -9,14 +9,13 @@ import tempfile
 from pathlib import Path
 
 from support import musig
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.approvers import check_destination
+from support.assertions import IS_CONTROL, check_promise
 from support.commands import REPOSITORY
-from support.described_channels import check_destination
 
 ADDRESS = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"
 
 
-@known_issue
 def test_approver_rejects_standard_descriptors():
     directory = Path(tempfile.mkdtemp())
     first, second, third = (musig.multiply_generator(scalar)[1:].hex() for scalar in (2, 3, 4))

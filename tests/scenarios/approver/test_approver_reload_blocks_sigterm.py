@@ -12,18 +12,15 @@ from pathlib import Path
 
 import pytest
 
+from support.approved_channels import Approver
 from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
-from support.described_channels import ChannelApprover
 from support.psbt import export_descriptor
 
 pytest.importorskip("btclib_wallet")
 from btclib_wallet import bip32
 
-from support.assertions import known_issue
 
-
-@known_issue
 @pytest.mark.under_load
 def test_approver_reload_blocks_sigterm():
     xpub = bip32.xpub_from_xprv(bip32.rootxprv_from_seed(bytes([2]) * 32))
@@ -34,7 +31,7 @@ def test_approver_reload_blocks_sigterm():
             f'[wallet]\nallowed_destinations = ["*"]\nchange = ["{descriptor}"]\n'
             "daily_limit_sat = 1000\nmax_fee_rate = 50\n"
         )
-        approver = ChannelApprover(cluster, extra_lines=wallet).install()
+        approver = Approver(cluster, 10_000_000, wallet_rules=wallet).install()
         if not IS_CONTROL:
             path = approver.config_path
             path.write_text("derivation_count = 1000000\n" + path.read_text())

@@ -15,14 +15,13 @@ from support.approved_channels import (
     open_channel,
     start_channel_cluster,
 )
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.bolt import create_htlc
 from support.python_client import create_client
 
 CAPACITY_SAT, BALANCE_SAT, PAYMENT_SAT = 10_000_000, 6_000_000, 20_000
 
 
-@known_issue
 def test_crash_before_storing_commitment_blocks_close():
     with start_channel_cluster(channel_limit_sat=100_000_000) as (cluster, approver, signer):
         channel, number = open_channel(signer, CAPACITY_SAT, BALANCE_SAT), 0

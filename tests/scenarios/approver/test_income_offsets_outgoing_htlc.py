@@ -9,13 +9,12 @@ incoming HTLC and adds an outgoing one of the same amount, nothing counts. Both 
 import contextlib
 
 from support.approved_channels import RefusalError, open_channel, start_channel_cluster
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.bolt import create_htlc
 
 LIMIT_SAT, CAPACITY_SAT, BALANCE_SAT, INCOME_SAT = 100_000, 10_000_000, 1_000_000, 3_000_000
 
 
-@known_issue
 def test_income_offsets_outgoing_htlc():
     with start_channel_cluster(channel_limit_sat=LIMIT_SAT) as (_, approver, signer):
         channel, numbers = open_channel(signer, CAPACITY_SAT, BALANCE_SAT), iter(range(1, 100))

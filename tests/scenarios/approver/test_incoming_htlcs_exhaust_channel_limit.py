@@ -8,13 +8,12 @@ both commitments contain it.
 """
 
 from support.approved_channels import RefusalError, open_channel, start_channel_cluster
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.bolt import create_htlc
 
 LIMIT_SAT, CAPACITY_SAT, BALANCE_SAT = 1_000_000, 10_000_000, 6_000_000
 
 
-@known_issue
 def test_incoming_htlcs_exhaust_channel_limit():
     with start_channel_cluster(channel_limit_sat=LIMIT_SAT) as (_, approver, signer):
         first, second, third = (

@@ -14,9 +14,9 @@ from pathlib import Path
 
 import pytest
 
+from support.approvers import check_destination
 from support.assertions import IS_CONTROL, check_promise, require
 from support.commands import run_nestsig, run_setup_command
-from support.described_channels import check_destination
 
 pytest.importorskip("btclib_wallet")
 from btclib_wallet import bip32
@@ -26,7 +26,6 @@ from support.assertions import known_issue
 ZPUB_VERSION = bytes.fromhex("04b24746")
 
 
-@known_issue
 def test_mistyped_address():
     directory = Path(tempfile.mkdtemp())
     address = (
@@ -39,7 +38,6 @@ def test_mistyped_address():
     check_promise(not re.search("legacy|base58", result.stderr), result.stderr)
 
 
-@known_issue
 def test_zpub():
     directory = Path(tempfile.mkdtemp())
     root_key = bip32.rootxprv_from_seed(bytes([1]) * 32)

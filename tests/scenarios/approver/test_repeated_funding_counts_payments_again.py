@@ -6,7 +6,7 @@ the first approval, which have already counted, count again.
 """
 
 from support.approved_channels import Funding, start_channel_cluster
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bolt import Transaction
 from support.psbt import generate_outpoint, sign_psbt
 
@@ -14,7 +14,6 @@ CAPACITY_SAT, PAYMENT_SAT = 1_000_000, 40_000
 WALLET_RULES = "[wallet]\nallowed_destinations = []\ndaily_limit_sat = 1_000\nmax_fee_rate = 100\n"
 
 
-@known_issue
 def test_repeated_funding_counts_payments_again():
     options = {"channel_limit_sat": 100_000, "funding_limit_sat": CAPACITY_SAT}
     with start_channel_cluster(wallet_rules=WALLET_RULES, **options) as (cluster, approver, signer):

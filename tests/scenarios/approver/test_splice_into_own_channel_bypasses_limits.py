@@ -18,7 +18,7 @@ from support.approved_channels import (
     open_channel,
     start_channel_cluster,
 )
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.bolt import (
     OWNER,
     Transaction,
@@ -51,7 +51,6 @@ def compute_revocable_amount(commitment):
     return sum(amount_sat for amount_sat, output_key in commitment.outputs if output_key == key)
 
 
-@known_issue
 def test_splice_into_own_channel_bypasses_limits():
     with start_channel_cluster(channel_limit_sat=LIMIT_SAT) as (_, approver, signer):
         channel = open_channel(signer, CAPACITY_SAT, BALANCE_SAT)

@@ -16,13 +16,12 @@ from support.approved_channels import (
     open_channel,
     start_channel_cluster,
 )
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.bolt import create_htlc
 
 LIMIT_SAT, CAPACITY_SAT, INCOME_SAT = 100_000, 10_000_000, 3_000_000
 
 
-@known_issue
 def test_stale_local_commitment_hides_payments():
     with start_channel_cluster(channel_limit_sat=LIMIT_SAT) as (_, approver, signer):
         channel, numbers = open_channel(signer, CAPACITY_SAT, 0), iter(range(1, 100))

@@ -18,7 +18,7 @@ from support.approved_channels import (
     open_channel,
     start_channel_cluster,
 )
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bolt import create_htlc
 from support.concurrency import wait_until
 from support.processes import suspend_process
@@ -26,7 +26,6 @@ from support.processes import suspend_process
 CAPACITY_SAT, BALANCE_SAT, PAYMENT_SAT = 10_000_000, 6_000_000, 20_000
 
 
-@known_issue
 def test_unsent_commitment_blocks_close():
     options = {"channel_limit_sat": 100_000_000, "retry_timeout_s": 1.0}
     with start_channel_cluster(**options) as (cluster, approver, signer):

@@ -13,9 +13,10 @@ import nestsig
 from nestsig import ChannelParameters, Commitment, Description, SigningRequest
 from support import musig
 from support.approvers import APPROVER_BINARY, set_approver
-from support.assertions import require
+from support.assertions import check_promise, require
 from support.bolt import OWNER, PEER, Transaction, build_commitment, encode_address
 from support.cluster import create_two_signer_cluster
+from support.config import append_text, replace_text
 from support.identities import create_identity
 from support.psbt import encode_psbt
 from support.python_client import create_client
@@ -158,10 +159,17 @@ class Approver:
             f"daily_limit_sat = {channel_limit_sat}\n"
             f"daily_funding_limit_sat = {funding_limit_sat}\n"
         )
-        subprocess.run([APPROVER_BINARY, "init", "--config", self.config_path], check=True)
+
+    def run_command(self, name):
+        command = [APPROVER_BINARY, name, "--config", self.config_path]
+        return subprocess.run(command, capture_output=True, text=True, timeout=30)
+
+    def install(self):
+        require(self.run_command("init").returncode == 0, "init failed")
         self.start_process()
-        for signer in signers:
+        for signer in self.cluster.find_processes("signer", "a"):
             set_approver(signer, self.address, "approver")
+        return self
 
     def start_process(self):
         command = [APPROVER_BINARY, "run", "--config", self.config_path]
@@ -170,8 +178,7 @@ class Approver:
         require("listening" in self.process.stdout.readline(), "the approver did not start")
 
     def read_usage(self):
-        command = [APPROVER_BINARY, "status", "--config", self.config_path]
-        return json.loads(subprocess.check_output(command))
+        return json.loads(self.run_command("status").stdout)
 
     def read_audit_log(self):
         lines = (self.directory / "audit.jsonl").read_text().splitlines()
@@ -186,7 +193,7 @@ class Approver:
 def start_channel_cluster(*cluster_options, retry_timeout_s=10.0, **approver_options):
     """Yield a cluster of the signers `a` and `b`, the approver of `a`, and a `ChannelSigner`."""
     with create_two_signer_cluster("--allow-counterparty", *cluster_options) as cluster:
-        approver = Approver(cluster, **approver_options)
+        approver = Approver(cluster, **approver_options).install()
         path = Path(cluster.directory.name) / "channels.db"
         signer = nestsig.ChannelSigner.recover(
             create_client(cluster),
@@ -203,3 +210,27 @@ def open_channel(signer, capacity_sat, balance_sat, **fields):
     funding.set_parameters(capacity_sat, **fields)
     funding.exchange_commitments(0, balance_sat)
     return funding
+
+
+def check_listed_balance(format_list):
+    """Add an approver to a funded channel, with `existing_channels_file` `format_list(channel)`.
+
+    `new_channels` starts at 0, as in the manual, and then excludes the channel's key index.
+    """
+    with create_two_signer_cluster("--allow-counterparty") as cluster:
+        cluster.wait_until_signing("t")
+        path = Path(cluster.directory.name) / "node.db"
+        signer = nestsig.ChannelSigner.recover(create_client(cluster), path, tree="t")
+        channel, approver = open_channel(signer, 1_000_000, 600_000), Approver(cluster, 50_000)
+        append_text(approver.config_path, 'existing_channels_file = "existing.txt"\n')
+        (approver.directory / "existing.txt").write_bytes(format_list(channel).encode())
+        if "existing" in approver.run_command("check").stderr:
+            replace_text(approver.config_path, "first = 0", "first = 1")
+        approver.install()
+        with contextlib.suppress(RefusalError):
+            channel.sign_remote_commitment(1, 0)
+            check_promise(
+                False,
+                "a commitment that pays us 0 of 600,000 sat is signed, and the approver counts "
+                f"{approver.read_usage()}",
+            )

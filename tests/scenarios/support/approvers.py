@@ -96,3 +96,14 @@ def set_approver(process, address, name="b"):
     path.write_text(re.sub(r"(?ms)^\[policy\].*?(?=^\[|\Z)", "", path.read_text()) + "\n" + policy)
     require(reload_process(process), "the policy is invalid")
     time.sleep(1.5)
+
+
+def check_destination(directory, entry):
+    """Return the result of `nestsig-approver check` for one entry of `allowed_destinations`."""
+    (directory / "enrollments.jsonl").touch()
+    (directory / "approver.toml").write_text(
+        'listen = "127.0.0.1:7500"\nsigners = ["a"]\nenrollments = "enrollments.jsonl"\n'
+        f'[wallet]\nallowed_destinations = ["{entry}"]\ndaily_limit_sat = 1\nmax_fee_rate = 1\n'
+    )
+    command = [APPROVER_BINARY, "check", "--config", directory / "approver.toml"]
+    return subprocess.run(command, capture_output=True, text=True, timeout=30)

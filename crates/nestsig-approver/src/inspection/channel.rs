@@ -1,9 +1,11 @@
 //! The rules of `[channels]` that need no state.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::hashes::{Hash, sha256};
 use nestsig_bolt::{
-    ChannelParameters, Commitment, DescribedTransaction, Description, FundingSpend,
+    ChannelParameters, Commitment, DescribedTransaction, Description, FundingSpend, Htlc,
 };
 use nestsig_proto::v1::ApproveRequest;
 use serde::Serialize;
@@ -13,11 +15,14 @@ use super::transaction::{VerifiedTransaction, find_malleable_input};
 use crate::config::contains_channel;
 use crate::policy::{ChannelPolicy, Policy};
 use crate::state::{
-    ChannelAction, Close, CommitmentState, FundingKey, Operation, Registration, Splice,
+    Allocation, ChannelAction, Close, CommitmentState, Digest, FundingKey, Operation, Registration,
+    Splice,
 };
 
 /// The highest dust limit of a closing output. BOLT 3 omits a smaller one, which adds it to the fee.
 const MAX_DUST_SAT: u64 = 546;
+/// BOLT 2 allows no less. A commitment omits an output below the limit, which counts as no decrease.
+const DUST_LIMITS_SAT: RangeInclusive<u64> = 354..=10_000;
 const VBYTES_PER_KILOWEIGHT: u64 = 250;
 
 #[derive(Serialize)]
@@ -74,10 +79,15 @@ pub(super) fn inspect_description(
         key: FundingKey::new(output_key, outpoint),
         parameters_hash: parameters.compute_hash(),
         capacity_sat: parameters.capacity_sat,
+        counterparty: compute_digest(request.counterparty_key.as_deref().unwrap_or_default()),
         initial_balance_sat: check_registration(channels, channel, parameters)
             .map_err(|error| error.to_string()),
     };
     Ok(Operation::Channel(registration, action))
+}
+
+fn compute_digest(bytes: &[u8]) -> Digest {
+    Digest::from_hash(sha256::Hash::hash(bytes).as_byte_array())
 }
 
 /// Returns our balance if the owner has listed the channel as an existing one.
@@ -111,9 +121,19 @@ fn check_registration(
         "channels.max_to_self_delay: expected to wait at most {max_delay} blocks, got {}",
         remote.to_self_delay
     );
+    for (field, dust_limit_sat) in
+        [("local", local.dust_limit_sat), ("remote", remote.dust_limit_sat)]
+    {
+        ensure!(
+            DUST_LIMITS_SAT.contains(&dust_limit_sat),
+            "channel.{field}.dust_limit_sat: expected {} to {}, got {dust_limit_sat}",
+            DUST_LIMITS_SAT.start(),
+            DUST_LIMITS_SAT.end()
+        );
+    }
     // A new channel's first commitment sets its balance. For a funded one, that would give it away.
     let outpoint = parameters.get_outpoint()?;
-    let balance_sat = channels.existing_channels.get(&(channel, outpoint)).copied();
+    let balance_sat = channels.existing_channels.find_balance(channel, outpoint)?;
     ensure!(
         balance_sat.is_some() || contains_channel(&config.new_channels, channel),
         "channels.new_channels lacks {channel}, and existing_channels_file lacks {outpoint}"
@@ -156,14 +176,25 @@ fn inspect_commitment(
         !parameters.is_opener || u64::from(feerate_per_kw) <= max_feerate_per_kw,
         "channels.max_fee_rate: {max_fee_rate} sat/vB allows a feerate_per_kw of {max_feerate_per_kw}, got {feerate_per_kw}"
     );
-    let state = CommitmentState {
+    let outgoing_htlcs = commitment.htlcs.iter().filter(|htlc| htlc.is_outgoing);
+    let mut outgoing_htlcs = Vec::from_iter(outgoing_htlcs.map(|htlc| {
+        let Htlc { payment_hash, amount_msat, cltv_expiry, .. } = htlc;
+        let fields = [payment_hash, &amount_msat.to_be_bytes()[..], &cltv_expiry.to_be_bytes()];
+        (compute_digest(&fields.concat()), *amount_msat)
+    }));
+    outgoing_htlcs.sort_unstable();
+    Ok(ChannelAction::Commitment(CommitmentState {
+        is_local,
         number,
         sighash: spend.sighash,
         point_hash: sha256::Hash::hash(&commitment.per_commitment_point).to_byte_array(),
-        balance_sat: local_balance_msat / 1000,
-        has_htlcs: htlc_count > 0,
-    };
-    Ok(ChannelAction::Commitment { is_local, state, output_sat: spend.local_output_sat })
+        has_incoming_htlcs: outgoing_htlcs.len() < htlc_count,
+        allocation: Allocation {
+            balance_msat: local_balance_msat,
+            cost_sat: commitment.compute_local_cost(parameters)?,
+            outgoing_htlcs,
+        },
+    }))
 }
 
 /// Returns the transaction, and the amount that it pays to close destinations.

@@ -14,12 +14,13 @@ use rusqlite::types::Type;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, Transaction, TransactionBehavior};
 use serde::Serialize;
 
+use super::format_1::FundingRecord;
 use super::funding::Funding;
 use super::{Amounts, FundingKey};
 
 /// "nsap" in ASCII.
 const APPLICATION_ID: i32 = 0x6e73_6170;
-const FORMAT_VERSION: i32 = 1;
+const FORMAT_VERSION: i32 = 2;
 const WINDOW_MS: i64 = 24 * 60 * MINUTE_MS;
 const MINUTE_MS: i64 = 60_000;
 /// The amounts in `totals` are the sums of `charges`.
@@ -72,11 +73,41 @@ fn check_existence(path: &Path) -> Result<()> {
 }
 
 fn check_format(connection: &Connection) -> Result<()> {
-    let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
-    ensure!(read_pragma("application_id")? == APPLICATION_ID, "it is not an approver's state");
-    let version = read_pragma("user_version")?;
-    ensure!(version == FORMAT_VERSION, "expected format {FORMAT_VERSION}, got {version}");
+    let application_id = read_pragma(connection, "application_id")?;
+    ensure!(application_id == APPLICATION_ID, "it is not an approver's state");
+    let version = read_pragma(connection, "user_version")?;
+    ensure!(
+        (1..=FORMAT_VERSION).contains(&version),
+        "expected format 1 to {FORMAT_VERSION}, got {version}"
+    );
     Ok(())
+}
+
+fn read_pragma(connection: &Connection, name: &str) -> rusqlite::Result<i32> {
+    connection.pragma_query_value(None, name, |row| row.get(0))
+}
+
+/// Rewrites the records of format 1, in one transaction.
+fn upgrade_format(connection: &mut Connection) -> Result<()> {
+    if read_pragma(connection, "user_version")? == FORMAT_VERSION {
+        return Ok(());
+    }
+    let transaction = connection.transaction()?;
+    let row_ids = transaction
+        .prepare("SELECT rowid FROM fundings")?
+        .query_map([], |row| row.get(0))?
+        .collect::<rusqlite::Result<Vec<i64>>>()?;
+    for row_id in row_ids {
+        let text: String = transaction
+            .prepare_cached("SELECT record FROM fundings WHERE rowid = ?")?
+            .query_one([row_id], |row| row.get(0))?;
+        let funding = Funding::from(serde_json::from_str::<FundingRecord>(&text)?);
+        transaction
+            .prepare_cached("UPDATE fundings SET record = ? WHERE rowid = ?")?
+            .execute((serde_json::to_string(&funding)?, row_id))?;
+    }
+    transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+    Ok(transaction.commit()?)
 }
 
 fn read_unsigned(row: &Row, index: usize) -> rusqlite::Result<u64> {
@@ -128,8 +159,9 @@ impl Database {
         // Each name would have a write-ahead log of its own.
         let link_count = lock.metadata()?.nlink();
         ensure!(link_count == 1, "it has {link_count} hard links, expected 1");
-        let file = nestsig_sqlite::Database::open(path, check_format)?;
+        let mut file = nestsig_sqlite::Database::open(path, check_format)?;
         file.connection.pragma_update(None, "cache_size", -131_072)?;
+        upgrade_format(&mut file.connection).context("cannot convert format 1")?;
         let initial_clock_ms = read_totals(&file.connection)?.1;
         Ok(Self { file, _lock: lock, opened_at: Instant::now(), initial_clock_ms })
     }

@@ -1,14 +1,14 @@
-//! What is stored of one funding output, and how its transactions change that.
-//!
-//! Either side's latest commitment may be published, so only the smaller of our two outputs is
-//! *guaranteed*. A payment lowers that amount at the first commitment that has it, and not again at
-//! the other side's. HTLCs are no part of it: the peer may claim an outgoing one.
+//! What is stored of one funding output, and which of its transactions may follow each other.
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{OutPoint, consensus};
 use serde::{Deserialize, Serialize};
 
-use super::{Close, Registration};
+use super::balance::Balance;
+use super::{Allocation, Close, CommitmentState, Digest, Registration};
+
+/// A repeat of an older version of a commitment counts as a new version.
+const MAX_VERSION_COUNT: usize = 8;
 
 /// The output's x-only key and its outpoint. A sighash commits to both.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,133 +23,118 @@ impl FundingKey {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// The latest commitment of one side.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct CommitmentState {
-    pub(crate) number: u64,
-    #[serde(with = "hex")]
-    pub(crate) sighash: [u8; 32],
+pub(super) struct Side {
+    pub(super) number: u64,
     /// Of the per-commitment point.
     #[serde(with = "hex")]
-    pub(crate) point_hash: [u8; 32],
-    /// Ours, before the fee and the anchors.
-    pub(crate) balance_sat: u64,
-    pub(crate) has_htlcs: bool,
-}
-
-/// The commitments that one side can publish.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Side {
-    /// `None` while only the owner's list tells the balance.
-    latest: Option<CommitmentState>,
-    /// Our smallest output in any approved version of that commitment, or in a close.
-    output_sat: u64,
-    /// How far the versions of that commitment have lowered the guaranteed amount.
-    decrease_sat: u64,
+    pub(super) point_hash: [u8; 32],
+    /// Of the sighash of each approved version, oldest first.
+    pub(super) versions: Vec<Digest>,
+    pub(super) has_incoming_htlcs: bool,
+    /// What those versions have taken from our balance.
+    pub(super) decrease_sat: u64,
 }
 
 /// What one commitment number of one side has counted, on any funding output of a channel.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct CountedDecrease {
+pub(super) struct CountedDecrease {
     number: u64,
     amount_sat: u64,
 }
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Funding {
     #[serde(with = "hex")]
     pub(super) parameters_hash: [u8; 32],
     pub(super) capacity_sat: u64,
-    /// Our balance in the owner's list of existing channels, or 0.
-    listed_sat: u64,
+    /// Of the peer's funding key. `None` until the next request, in a record of format 1.
+    pub(super) counterparty: Option<Digest>,
+    /// Whether the owner has listed it as an existing channel, which has its commitments.
+    pub(super) is_listed: bool,
     /// Indexed by `is_local`.
-    sides: [Option<Side>; 2],
-    /// The least that was ever guaranteed. Whoever funds the output relies on no more.
-    lowest_sat: u64,
-    is_closing: bool,
+    pub(super) sides: [Option<Side>; 2],
+    /// `None` before the first commitment of a new channel.
+    pub(super) balance: Option<Balance>,
+    /// What it returned to us when the wallet's first payment into it was approved.
+    pub(super) funded_sat: Option<u64>,
+    /// The most that a splice has moved from it to an output with another counterparty.
+    pub(super) moved_sat: u64,
+    pub(super) is_closing: bool,
     /// For the output of an approved splice, the channel's first funding output.
     pub(super) root: Option<FundingKey>,
     /// Used only in a root. Indexed by `is_local`.
-    counted_decreases: [CountedDecrease; 2],
+    pub(super) counted_decreases: [CountedDecrease; 2],
 }
 
 impl Funding {
     pub(super) fn register(registration: &Registration) -> Result<Self> {
         let Registration { parameters_hash, capacity_sat, .. } = *registration;
-        let balance_sat = registration.initial_balance_sat.clone().map_err(anyhow::Error::msg)?;
-        let lowest_sat = balance_sat.unwrap_or(capacity_sat);
-        ensure!(
-            lowest_sat <= capacity_sat,
-            "channels.existing_channels_file: the balance {lowest_sat} exceeds capacity_sat {capacity_sat}"
-        );
-        let side = balance_sat.map(|output_sat| Side { latest: None, output_sat, decrease_sat: 0 });
-        Ok(Self {
-            parameters_hash,
-            capacity_sat,
-            listed_sat: balance_sat.unwrap_or(0),
-            sides: [side; 2],
-            lowest_sat,
-            is_closing: false,
-            root: None,
-            counted_decreases: Default::default(),
-        })
+        let listed_sat = registration.initial_balance_sat.clone().map_err(anyhow::Error::msg)?;
+        let balance = listed_sat.map(|listed_sat| {
+            ensure!(
+                listed_sat <= capacity_sat,
+                "channels.existing_channels_file: the balance {listed_sat} exceeds capacity_sat {capacity_sat}"
+            );
+            Ok(Balance::new(&Allocation { balance_msat: listed_sat * 1000, ..Allocation::default() }))
+        });
+        let (is_listed, balance) = (balance.is_some(), balance.transpose()?);
+        Ok(Self { parameters_hash, capacity_sat, is_listed, balance, ..Self::default() })
     }
 
-    /// It is 0 before the first commitment.
-    pub(super) fn get_guaranteed_amount(&self) -> u64 {
-        self.sides.iter().flatten().map(|side| side.output_sat).min().unwrap_or(0)
+    /// Fails unless both sides have a commitment, since funds without one could never return.
+    fn get_committed_balance(&self) -> Result<&Balance> {
+        let is_committed = self.is_listed || self.sides.iter().all(Option::is_some);
+        let balance = self.balance.as_ref().filter(|_| is_committed);
+        balance.context("the channel needs a commitment of each side first")
     }
 
-    /// Returns the least that any approved commitment pays us. Fails unless both sides have one,
-    /// since funds without a commitment could never return.
-    pub(super) fn get_lowest_amount(&self) -> Result<u64> {
+    /// Returns the balance of an output that a transaction may fund or splice.
+    pub(super) fn get_open_balance(&self) -> Result<&Balance> {
         ensure!(!self.is_closing, "the channel is closing");
-        ensure!(
-            self.sides.iter().all(Option::is_some),
-            "the channel needs a commitment of each side first"
-        );
-        Ok(self.lowest_sat)
+        self.get_committed_balance()
     }
 
-    /// Returns how far the commitment lowers the guaranteed amount.
-    pub(super) fn apply_commitment(
-        &mut self,
-        is_local: bool,
-        state: CommitmentState,
-        mut output_sat: u64,
-    ) -> Result<u64> {
-        let (index, guaranteed_sat) = (usize::from(is_local), self.get_guaranteed_amount());
-        let (number, mut earlier_decrease_sat) = (state.number, 0);
-        if let Some(side @ Side { latest: Some(latest), .. }) = self.sides[index] {
-            if latest.sighash == state.sighash {
+    /// Returns what the commitment takes from our balance.
+    pub(super) fn apply_commitment(&mut self, state: &CommitmentState) -> Result<u64> {
+        let CommitmentState { is_local, number, point_hash, has_incoming_htlcs, .. } = *state;
+        let version = Digest::from_hash(&state.sighash);
+        let (mut versions, mut earlier_decrease_sat) = (Vec::new(), 0);
+        if let Some(side) = &self.sides[usize::from(is_local)] {
+            if side.versions.contains(&version) {
                 return Ok(0);
             }
             ensure!(
-                number >= latest.number,
+                number >= side.number,
                 "number: expected at least {}, got {number}",
-                latest.number
+                side.number
             );
             // A node that crashed before it stored a commitment may ask for another version.
-            if number == latest.number {
+            if number == side.number {
                 ensure!(
-                    state.point_hash == latest.point_hash,
+                    point_hash == side.point_hash,
                     "per_commitment_point: commitment {number} has another, so one secret would not revoke both"
                 );
-                (output_sat, earlier_decrease_sat) =
-                    (output_sat.min(side.output_sat), side.decrease_sat);
+                let dropped_count = usize::from(side.versions.len() == MAX_VERSION_COUNT);
+                (versions, earlier_decrease_sat) =
+                    (side.versions[dropped_count..].into(), side.decrease_sat);
             }
         }
         ensure!(!self.is_closing, "the channel is closing, so it takes no commitment {number}");
-        let decrease_sat = guaranteed_sat.saturating_sub(output_sat);
-        let side = Side {
-            latest: Some(state),
-            output_sat,
+        let balance = self.balance.get_or_insert_with(|| Balance::new(&state.allocation));
+        let decrease_sat = balance.apply_commitment(is_local, &state.allocation);
+        versions.push(version);
+        self.sides[usize::from(is_local)] = Some(Side {
+            number,
+            point_hash,
+            versions,
+            has_incoming_htlcs,
             decrease_sat: earlier_decrease_sat.saturating_add(decrease_sat),
-        };
-        (self.sides[index], self.lowest_sat) = (Some(side), self.lowest_sat.min(output_sat));
+        });
         Ok(decrease_sat)
     }
 
@@ -164,12 +149,7 @@ impl Funding {
     ) -> u64 {
         let index = usize::from(is_local);
         let counted = &mut self.counted_decreases[index];
-        let Some(Side {
-            latest: Some(CommitmentState { number, .. }),
-            decrease_sat: total_sat,
-            ..
-        }) = funding.sides[index]
-        else {
+        let Some(Side { number, decrease_sat: total_sat, .. }) = funding.sides[index] else {
             return decrease_sat;
         };
         if number < counted.number || decrease_sat == 0 {
@@ -186,19 +166,19 @@ impl Funding {
         self.counted_decreases = Default::default();
     }
 
-    /// Returns how far the close lowers the guaranteed amount.
+    /// Returns how far our part of the close's fee exceeds what has been counted as a cost.
     pub(super) fn apply_close(&mut self, close: &Close) -> Result<u64> {
         let Close { returned_sat, fee_sat, max_fee_sat } = *close;
-        let mut balance_sat = u64::MAX;
-        for side in self.sides {
-            let latest = side.context("the channel needs a commitment of each side first")?.latest;
-            ensure!(
-                latest.is_none_or(|latest| !latest.has_htlcs),
-                "the latest commitment has HTLCs"
-            );
-            balance_sat =
-                balance_sat.min(latest.map_or(self.listed_sat, |latest| latest.balance_sat));
-        }
+        let mut balance = self.get_committed_balance()?.clone();
+        ensure!(
+            !self
+                .sides
+                .iter()
+                .all(|side| side.as_ref().is_some_and(|side| side.has_incoming_htlcs)),
+            "the latest commitment of each side has HTLCs"
+        );
+        // The peer closes only without HTLCs. So outgoing ones were never sent, and are still ours.
+        let balance_sat = balance.total_sat;
         let missing_sat = balance_sat.saturating_sub(returned_sat);
         ensure!(
             missing_sat <= fee_sat,
@@ -209,12 +189,9 @@ impl Funding {
             missing_sat <= max_fee_sat,
             "channels.max_fee_rate: expected to pay a fee of at most {max_fee_sat} sat, got {missing_sat}"
         );
-        let decrease_sat = self.get_guaranteed_amount().saturating_sub(returned_sat);
-        for side in self.sides.iter_mut().flatten() {
-            side.output_sat = side.output_sat.min(returned_sat);
-        }
+        let decrease_sat = balance.raise_cost(missing_sat);
         // Nothing revokes a close, so a later payment to us could be undone.
-        self.is_closing = true;
+        (self.balance, self.is_closing) = (Some(balance), true);
         Ok(decrease_sat)
     }
 }

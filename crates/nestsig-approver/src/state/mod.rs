@@ -5,16 +5,19 @@
 //! - A refused operation changes nothing.
 //! - Repeating an approved operation counts nothing again.
 
+mod balance;
 mod database;
+mod format_1;
 mod funding;
 mod operation;
 mod rules;
 mod writer;
 
+pub(crate) use balance::{Allocation, Digest};
 pub use database::{Usage, create_state, read_usage};
-pub(crate) use funding::{CommitmentState, FundingKey};
+pub(crate) use funding::FundingKey;
 pub(crate) use operation::{
-    Amounts, ChannelAction, Close, Coin, Limits, Operation, Registration, Splice, UnlistedOutput,
-    WalletSpend,
+    Amounts, ChannelAction, Close, Coin, CommitmentState, Limits, Operation, Registration, Splice,
+    UnlistedOutput, WalletSpend,
 };
 pub(crate) use writer::{Verdict, Writer};

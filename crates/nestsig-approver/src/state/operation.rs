@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::{CommitmentState, FundingKey};
+use super::{Allocation, Digest, FundingKey};
 
 /// The effect of one message, verified against that message.
 pub(crate) enum Operation {
@@ -38,14 +38,26 @@ pub(crate) struct Registration {
     pub(crate) key: FundingKey,
     pub(crate) parameters_hash: [u8; 32],
     pub(crate) capacity_sat: u64,
+    /// Of the peer's funding key.
+    pub(crate) counterparty: Digest,
     /// Applies only if `key` is new: the balance that the owner has listed, or the reason for a refusal.
     pub(crate) initial_balance_sat: Result<Option<u64>, String>,
 }
 
 pub(crate) enum ChannelAction {
-    Commitment { is_local: bool, state: CommitmentState, output_sat: u64 },
+    Commitment(CommitmentState),
     Close(Close),
     Splice(Splice),
+}
+
+pub(crate) struct CommitmentState {
+    pub(crate) is_local: bool,
+    pub(crate) number: u64,
+    pub(crate) sighash: [u8; 32],
+    /// Of the per-commitment point.
+    pub(crate) point_hash: [u8; 32],
+    pub(crate) has_incoming_htlcs: bool,
+    pub(crate) allocation: Allocation,
 }
 
 pub(crate) struct Close {

@@ -16,9 +16,10 @@ struct Effects {
     /// Later entries replace earlier ones.
     fundings: Vec<(FundingKey, Funding)>,
     is_registration: bool,
-    /// If present, `amounts` is the total of this transaction, and otherwise an increment.
-    transaction_id: Option<[u8; 32]>,
-    amounts: Amounts,
+    /// A transaction's ID, and its total over all inputs and repeats.
+    transaction: Option<([u8; 32], Amounts)>,
+    /// What counts besides that.
+    increment: Amounts,
 }
 
 /// Applies `operation` if it is allowed, and returns what it adds to the limits' usage.
@@ -33,14 +34,20 @@ pub(super) fn apply_operation(
             plan_channel_action(batch, registration, action)?
         }
     };
-    let charge_id = effects.transaction_id.map_or(ChargeId::CurrentMinute, ChargeId::Transaction);
-    let added = match charge_id {
+    let mut charges = Vec::new();
+    if effects.increment != Amounts::default() {
+        charges.push((ChargeId::CurrentMinute, effects.increment));
+    }
+    // A repeat may be the first approval that leads to a signature, so it restarts the 24 hours.
+    if let Some((id, total)) = effects.transaction.filter(|(_, total)| *total != Amounts::default())
+    {
+        let id = ChargeId::Transaction(id);
         // A txid does not cover the inputs' amounts, so the largest claim counts.
-        ChargeId::Transaction(_) => {
-            effects.amounts.combine_amounts(batch.read_charge(charge_id)?, u64::saturating_sub)
-        }
-        ChargeId::CurrentMinute => effects.amounts,
-    };
+        charges.push((id, total.combine_amounts(batch.read_charge(id)?, u64::saturating_sub)));
+    }
+    let added = charges.iter().fold(Amounts::default(), |sum, (_, amounts)| {
+        sum.combine_amounts(*amounts, u64::saturating_add)
+    });
     let used = batch.get_used_amounts();
     for (field, added_sat, used_sat, limit_sat) in [
         ("wallet.daily_limit_sat", added.wallet_sat, used.wallet_sat, limits.wallet_sat),
@@ -66,9 +73,8 @@ pub(super) fn apply_operation(
         );
         batch.increment_funding_count();
     }
-    // A repeat may be the first approval that leads to a signature, so it restarts the 24 hours.
-    if effects.amounts != Amounts::default() {
-        batch.add_charge(charge_id, added)?;
+    for (id, amounts) in charges {
+        batch.add_charge(id, amounts)?;
     }
     for (key, funding) in &effects.fundings {
         batch.write_funding(key, funding)?;
@@ -89,25 +95,34 @@ fn find_fundings(batch: &Batch, coins: &[Coin]) -> Result<Vec<(FundingKey, Fundi
 }
 
 fn plan_wallet_spend(batch: &Batch, spend: &WalletSpend) -> Result<Effects> {
-    let (mut funding_sat, mut retained_sat) = (0, spend.change_sat);
+    let mut effects = Effects::default();
+    let (mut funding_sat, mut retained_sat, mut cost_sat) = (0, spend.change_sat, 0);
     for UnlistedOutput { index, coin } in &spend.unlisted_outputs {
-        let (_, funding) = find_funding(batch, coin)?.with_context(|| {
+        let (key, mut funding) = find_funding(batch, coin)?.with_context(|| {
             format!("wallet.allowed_destinations: output {index} is neither listed, change nor a registered channel's")
         })?;
+        let balance = funding.get_open_balance().with_context(|| format!("output {index}"))?;
+        // Each decrease since the first approval has counted by itself.
+        let funded_sat = funding.funded_sat.unwrap_or(balance.compute_retained_amount());
         funding_sat += coin.amount_sat;
-        retained_sat += funding.get_lowest_amount().with_context(|| format!("output {index}"))?;
+        retained_sat += funded_sat;
+        cost_sat += balance.cost_sat;
+        if funding.funded_sat.replace(funded_sat).is_none() {
+            effects.fundings.push((key, funding));
+        }
     }
     // Any input may be the wallet's. Of a spliced channel, only our share is at stake.
     let mut own_input_sat: u64 = spend.inputs.iter().map(|input| input.amount_sat).sum();
     if !spend.unlisted_outputs.is_empty() {
-        for (_, funding) in find_fundings(batch, &spend.inputs)? {
-            own_input_sat -= funding.capacity_sat - funding.get_guaranteed_amount();
-            funding_sat = funding_sat.saturating_sub(funding.capacity_sat);
+        for (_, Funding { capacity_sat, balance, .. }) in find_fundings(batch, &spend.inputs)? {
+            let share_sat = balance.map_or(0, |balance| balance.compute_spliced_amount(cost_sat));
+            own_input_sat -= capacity_sat - share_sat;
+            funding_sat = funding_sat.saturating_sub(capacity_sat);
         }
     }
     let channels_sat = own_input_sat.saturating_sub(retained_sat + spend.spent_sat);
     let amounts = Amounts { wallet_sat: spend.spent_sat, channels_sat, funding_sat };
-    Ok(Effects { transaction_id: Some(spend.id), amounts, ..Effects::default() })
+    Ok(Effects { transaction: Some((spend.id, amounts)), ..effects })
 }
 
 fn plan_channel_action(
@@ -121,34 +136,48 @@ fn plan_channel_action(
         funding.parameters_hash == registration.parameters_hash,
         "channel: the funding output is registered with other parameters"
     );
+    funding.counterparty = Some(registration.counterparty);
     // `None` if the funding output is its channel's first.
     let read_root = |key| {
         anyhow::Ok((key, batch.read_funding(&key)?.context("the state lacks a spliced channel")?))
     };
     let mut root = funding.root.map(read_root).transpose()?;
     let mut effects = Effects { is_registration: stored.is_none(), ..Effects::default() };
-    effects.amounts.channels_sat = match action {
-        ChannelAction::Commitment { is_local, state, output_sat } => {
-            let decrease_sat = funding.apply_commitment(*is_local, *state, *output_sat)?;
+    match action {
+        ChannelAction::Commitment(state) => {
+            let decrease_sat = funding.apply_commitment(state)?;
             let updated = funding.clone();
             let root = root.as_mut().map_or(&mut funding, |(_, root)| root);
-            root.count_decrease(&updated, *is_local, decrease_sat)
+            effects.increment.channels_sat =
+                root.count_decrease(&updated, state.is_local, decrease_sat);
         }
-        ChannelAction::Close(close) => funding.apply_close(close)?,
+        ChannelAction::Close(close) => {
+            effects.increment.channels_sat = funding.apply_close(close)?
+        }
         ChannelAction::Splice(splice) => {
             let (new_key, mut new_funding) = find_splice_output(batch, key, splice)?;
-            funding.get_lowest_amount()?;
-            let retained_sat = new_funding.get_lowest_amount().context("the splice's output")?;
+            let balance = funding.get_open_balance()?;
+            let new_balance = new_funding.get_open_balance().context("the splice's output")?;
+            let spliced_sat = balance.compute_spliced_amount(new_balance.cost_sat);
+            let remaining_sat = spliced_sat.saturating_sub(splice.returned_sat);
+            let retained_sat = remaining_sat.min(new_balance.compute_retained_amount());
+            let total =
+                Amounts { channels_sat: remaining_sat - retained_sat, ..Amounts::default() };
+            effects.transaction = Some((splice.id, total));
+            // Only the peer's funding key shows that the output is no channel of the node to itself.
+            if new_funding.counterparty != funding.counterparty {
+                // At most one splice of an output can confirm, so a fee bump counts nothing again.
+                effects.increment.funding_sat = retained_sat.saturating_sub(funding.moved_sat);
+                funding.moved_sat += effects.increment.funding_sat;
+            }
             // The txid covers the inputs, so an output that has a root has got it from this splice.
             if new_funding.root.is_none() {
                 new_funding.root = Some(funding.root.unwrap_or(key));
                 root.as_mut().map_or(&mut funding, |(_, root)| root).clear_counted_decreases();
                 effects.fundings.push((new_key, new_funding));
             }
-            effects.transaction_id = Some(splice.id);
-            funding.get_guaranteed_amount().saturating_sub(retained_sat + splice.returned_sat)
         }
-    };
+    }
     effects.fundings.extend(root);
     if stored.as_ref() != Some(&funding) {
         effects.fundings.push((key, funding));

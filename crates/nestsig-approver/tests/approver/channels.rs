@@ -158,6 +158,11 @@ async fn registration_needs_listed_basepoints_and_allowed_delays() {
             "max_to_self_delay",
         )
         .await;
+    let dust_lies: [Lie<Party>; _] =
+        [|party| party.dust_limit_sat = 353, |party| party.dust_limit_sat = 10_001];
+    for (is_local, lie) in dust_lies.into_iter().flat_map(|lie| [(false, lie), (true, lie)]) {
+        fixture.assert_refused(&request_lie(is_local, lie), "dust_limit_sat").await;
+    }
     fixture.assert_approved(&request_lie(false, |party| party.to_self_delay = 2_016)).await;
 
     fixture.edit_config("new_channels", "max_funding_count = 1\nnew_channels");
@@ -183,6 +188,39 @@ async fn existing_channel_starts_from_the_balance_in_the_owners_list() {
         .await;
     fixture.update_channel(&channel, 700, BALANCE_SAT - 300).await;
     assert_eq!(fixture.read_used_amount("channels"), 300);
+}
+
+#[tokio::test]
+async fn mistyped_line_does_not_make_an_existing_channel_a_new_one() {
+    let (fixture, mut channel) = (Fixture::start(), Channel::new(5));
+    channel.parameters.funding_txid[0] = 1;
+    let (outpoint, txid) =
+        (channel.parameters.get_outpoint().unwrap(), hex::encode(&channel.parameters.funding_txid));
+    for (entry, expected) in
+        [(outpoint.to_string(), "key index 5"), (format!("{txid}:0"), "byte order")]
+    {
+        fixture.write_file("existing.txt", &format!("# Ours\r4 {entry} {BALANCE_SAT}\r"));
+        fixture.reload_policy();
+        fixture.assert_refused(&channel.request_commitment(false, 0, 0), expected).await;
+    }
+}
+
+#[tokio::test]
+async fn second_equal_htlc_counts_although_income_hides_it() {
+    let fixture = Fixture::start();
+    let channel = open_channel(&fixture).await;
+    for count in 1..=3 {
+        let htlcs = vec![create_htlc(0, true, 7_000); count as usize];
+        let commitment = channel.create_commitment(false, count, BALANCE_SAT, htlcs);
+        fixture.assert_approved(&request_commitment(&channel, commitment)).await;
+        assert_eq!(fixture.read_used_amount("channels"), 7_000 * count);
+    }
+    // A close shows that they were never sent.
+    let close = channel.request_close(vec![
+        create_output(COLD_STORAGE, BALANCE_SAT),
+        create_output(THIEF, CAPACITY_SAT - BALANCE_SAT),
+    ]);
+    fixture.assert_refused(&close, "expected our balance of 6021000 sat").await;
 }
 
 #[tokio::test]
@@ -223,13 +261,9 @@ async fn every_way_of_lowering_our_output_counts() {
     let create_commitment =
         |htlcs| channel.create_commitment(false, 1, BALANCE_SAT - excess_sat, htlcs);
     let trimmed = (0..300).map(|index| create_htlc(index, true, 333)).collect();
-    // The HTLCs' weight raises the fee, which we pay.
-    let mut expensive = channel.create_commitment(
-        false,
-        1,
-        BALANCE_SAT,
-        (0..200).map(|index| create_htlc(index, false, 400)).collect(),
-    );
+    // The weight of outgoing HTLCs raises the fee, which we pay.
+    let htlcs = (0..100).map(|index| create_htlc(index, true, 400)).collect();
+    let mut expensive = channel.create_commitment(false, 1, BALANCE_SAT - 40_000, htlcs);
     expensive.feerate_per_kw = 5_000;
     for commitment in [
         create_commitment(vec![]),
@@ -302,13 +336,11 @@ async fn close_pays_the_latest_balance_to_an_allowed_script() {
     };
     fixture.assert_refused(&request_close(COLD_STORAGE, 0, 0), "a commitment of each side").await;
     fixture.update_channel(&channel, 0, BALANCE_SAT - 50_000).await;
-    let pending = channel.create_commitment(
-        true,
-        1,
-        BALANCE_SAT - 50_000,
-        vec![create_htlc(0, false, 50_000)],
-    );
-    fixture.assert_approved(&request_commitment(&channel, pending)).await;
+    for is_local in [true, false] {
+        let htlcs = vec![create_htlc(0, false, 50_000)];
+        let pending = channel.create_commitment(is_local, 1, BALANCE_SAT - 50_000, htlcs);
+        fixture.assert_approved(&request_commitment(&channel, pending)).await;
+    }
     fixture
         .assert_refused(&request_close(COLD_STORAGE, BALANCE_SAT - 50_000, 0), "has HTLCs")
         .await;

@@ -66,6 +66,7 @@ fn invalid_line_is_named() {
         ),
         ("basepoints.txt", line[2..].into(), "line 1: expected 33 bytes"),
         ("existing.txt", format!("1 {outpoint} -5"), "line 1: OUR_BALANCE_SAT"),
+        ("existing.txt", format!("5 {outpoint} 5"), "remove it from channels.new_channels"),
         ("existing.txt", format!("1 {outpoint} 5\n1 {outpoint} 6"), "appears twice"),
     ] {
         let fixture = Fixture::create_files();

@@ -10,7 +10,7 @@ use bitcoin::{
     Address, Amount, Network, OutPoint, Psbt, ScriptBuf, TapSighashType, Transaction, TxIn, TxOut,
     Txid, absolute, consensus, transaction,
 };
-use nestsig_approver::{Approver, Config, Policy, create_state, read_usage};
+use nestsig_approver::{Approver, Config, create_state, read_usage};
 use nestsig_bolt::{Close, DescribedTransaction, Splice};
 use nestsig_musig::{KeySelector, Taproot};
 use nestsig_proto::v1::{self, ApproveRequest};
@@ -185,10 +185,8 @@ impl Fixture {
     }
 
     pub(crate) fn reload_policy(&self) {
-        self.approver
-            .as_ref()
-            .unwrap()
-            .set_policy(Policy::load(&self.load_config().unwrap()).unwrap());
+        let approver = self.approver.as_ref().unwrap();
+        approver.set_policy(approver.get_policy().reload(&self.load_config().unwrap()).unwrap());
     }
 
     /// Returns the reason for a refusal as the error.

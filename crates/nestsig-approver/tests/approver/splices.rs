@@ -7,7 +7,7 @@ use crate::fixture::{
     COLD_STORAGE, EXCHANGE, Fixture, THIEF, create_output, create_psbt, create_wallet_input,
     derive_wallet_key, request_first_input, request_input,
 };
-use crate::requests::{CAPACITY_SAT, Channel};
+use crate::requests::{CAPACITY_SAT, Channel, derive_point};
 
 const BALANCE_SAT: u64 = 6_000_000;
 
@@ -97,6 +97,31 @@ async fn splice_keeps_our_balance_in_the_channel_or_at_a_close_destination() {
         .assert_approved(&old.request_close(vec![create_output(COLD_STORAGE, BALANCE_SAT)]))
         .await;
     fixture.assert_refused(&request, "closing").await;
+}
+
+#[tokio::test]
+async fn splice_to_another_funding_key_of_the_peer_counts_our_balance_as_funding() {
+    let (fixture, old) = (Fixture::start(), Channel::new(5));
+    fixture.update_channel(&old, 0, BALANCE_SAT).await;
+    let mut requests = Vec::new();
+    for fee_sat in [400, 900] {
+        // The parameters are the real peer's, but the key may be the node's.
+        let mut new = create_channel(6, CAPACITY_SAT - fee_sat);
+        new.counterparty_key = derive_point("thief");
+        requests.push(old.request_splice(&new.create_funding(vec![old.get_input()], &[])));
+        fixture.update_channel(&new, 0, BALANCE_SAT - fee_sat).await;
+    }
+    fixture.edit_config("15_000_000", "5_999_000");
+    fixture.reload_policy();
+    for request in &requests {
+        fixture.assert_refused(request, "daily_funding_limit_sat").await;
+    }
+    fixture.edit_config("5_999_000", "6_000_000");
+    fixture.reload_policy();
+    for request in requests.iter().chain(&requests) {
+        fixture.assert_approved(request).await;
+        assert_eq!(fixture.read_used_amount("funding"), BALANCE_SAT - 400);
+    }
 }
 
 #[tokio::test]

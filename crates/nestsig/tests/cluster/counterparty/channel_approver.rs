@@ -22,6 +22,9 @@ use crate::support::{
     SMALL_TOPOLOGY, assert_culprit, build_request, start_cluster, wait_until_signing,
 };
 
+/// The opening, and our output after the first splice, in which the peer changes its funding key.
+const FUNDING_SAT: u64 = 10_000_000 + 6_994_340;
+
 /// Returns the wallet's x-only key last. It is also the close destination.
 async fn start_approved_cluster(limit_sat: u64) -> (Cluster, Client, ChannelSigner, Vec<u8>) {
     let arguments = ["--allow-counterparty", "--signer-replicas", "3"];
@@ -37,7 +40,7 @@ async fn start_approved_cluster(limit_sat: u64) -> (Cluster, Client, ChannelSign
     let rules = format!(
         "[wallet]\nallowed_destinations = []\ndaily_limit_sat = 2_000\nmax_fee_rate = 20\n\
          [channels]\nbasepoints_file = '../basepoints.txt'\nnew_channels = [{{ first = 0, last = 9 }}]\nmax_fee_rate = 20\n\
-         close_destinations = ['{address}']\ndaily_limit_sat = {limit_sat}\ndaily_funding_limit_sat = 10_000_000"
+         close_destinations = ['{address}']\ndaily_limit_sat = {limit_sat}\ndaily_funding_limit_sat = {FUNDING_SAT}"
     );
     let (address, server) = bind_approver(&cluster, "approver", &rules);
     tokio::spawn(server);
@@ -72,7 +75,7 @@ async fn channel_is_funded_updated_spliced_and_closed_with_exact_usage() {
         node.run_operation(&signer, operation, true).await.unwrap();
         node.verify_latest_commitment(&signer).await.unwrap();
     }
-    let expected = json!({"wallet_sat": 2_000, "channels_sat": expected_sat, "funding_sat": 10_000_000, "funding_count": 3});
+    let expected = json!({"wallet_sat": 2_000, "channels_sat": expected_sat, "funding_sat": FUNDING_SAT, "funding_count": 3});
     assert_eq!(read_usage(&cluster), expected);
 }
 
