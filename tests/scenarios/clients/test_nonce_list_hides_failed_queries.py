@@ -54,5 +54,5 @@ def test_nonce_list_hides_failed_queries():
         exit_status, listed_count, stderr = list_at_risk()
         check_promise(
             exit_status != 0 or listed_count == held_count,
-            f"exit status 0 with {listed_count} of {held_count:.0f} reservations, stderr {stderr!r}",
+            f"exit status 0 with {listed_count} of {held_count:.0f} reservations: {stderr!r}",
         )

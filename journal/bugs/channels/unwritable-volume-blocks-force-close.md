@@ -1,0 +1,13 @@
+# An unwritable volume withholds the signatures for a force close
+
+**Found by** a model tester, area clients.
+
+**Symptom** A node starts while the volume of its intact channel database is read-only, or has no free inode. `recover` fails with "disk
+I/O error" or "unable to open database file". A full disk does not have this effect. The operator must copy the files to another volume.
+
+**Cause** `Database::open` opens the file for writing, takes the write lock and creates the log. It tolerates only `DiskFull`.
+
+**Fix** **Open.** Fall back to reading the file and its log without writing, and fail the calls that write. An offline command that prints
+a signature would serve too.
+
+**Tests** The scenario `unwritable_volume_blocks_force_close` is expected to fail.
