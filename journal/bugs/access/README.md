@@ -13,6 +13,8 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 ## Index
 
 - [An approver's graceful reconnection lost reserved nonces](approver-connection-rotation-loses-reserved-nonces.md)
+- [The unencrypted archive holds the former store after a migration to PostgreSQL](archive-contains-migrated-store.md)
+- [`backup save` silently omits an audit key outside the directory](archive-omits-linked-key.md)
 - [The audit log said `signed` for a withheld signature](audit-line-for-withheld-signature.md)
 - [The backup block failed while the audit log grew](backup-block-fails-with-audit-log.md)
 - [The backup of a group's directory failed while it signed](backup-block-fails-with-new-bookmark.md)
@@ -49,6 +51,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [An invalid enrollment blocks the removal of another](invalid-enrollment-blocks-removal-of-another.md)
 - [An invalid `parents` dropped valid enrollments](invalid-parents-drop-enrollments.md)
 - [An invalid TLS file did not stop the rest of a reload](invalid-tls-file-applies-whole-reload.md)
+- [Revoking a node's own key lifts the revocations that it had signed](key-rotation-lifts-revocation.md)
 - [A killed `certificate install` leaves a copy of both keys](killed-install-leaves-key-copy.md)
 - [An intermediate CA in PostgreSQL's CA file was a trust anchor](known-14-intermediate-ca-is-trust-anchor.md)
 - [`dev layout` created the store on the wrong machine](layout-omits-embedded-store.md)

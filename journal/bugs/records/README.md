@@ -13,6 +13,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 ## Index
 
 - [An answer left before its bookmark](answer-precedes-failover-bookmark.md)
+- [A backup between two commits that were confirmed together loses an answered session](backup-between-commits-loses-session.md)
 - [A backup read a directory that was not in use](backup-reads-stale-directory.md)
 - [A blocked bookmark file leaves the coordinator ready](blocked-bookmark-file-stays-ready.md)
 - [A cascading standby becomes a second primary](cascading-standby-is-second-primary.md)
@@ -20,6 +21,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A clone's write intent was acknowledged on its fork](clone-intent-is-acknowledged-on-its-fork.md)
 - [A copy without the last answers is accepted](copy-without-last-answer-is-accepted.md)
 - [An early start-up time excused an older copy](corrected-clock-accepts-older-store.md)
+- [A cutoff at the present lets an ID sign twice, and serves an erased result](cutoff-reopens-recorded-ids.md)
 - [A damaged bookmark file was reported as lost records](damaged-bookmark-file-refuses-intact-store.md)
 - [A damaged last commit passes as a torn tail](damaged-last-commit-passes-as-torn-tail.md)
 - [Dead links delay a recorded answer](dead-links-delay-recorded-answer.md)

@@ -16,6 +16,8 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A backup called a healthy store corrupt](backup-calls-healthy-store-corrupt.md)
 - [Backups failed on ordinary file systems, passphrases and secrets](backup-files-and-passphrases.md)
 - [A follower with a blocked disk stopped retention](blocked-follower-stops-retention.md)
+- [`store channels` omits the open channels of a renamed tree](channel-list-omits-renamed-tree.md)
+- [`store channels` trusts an older copy of a PostgreSQL store](channel-list-trusts-older-postgres.md)
 - [A corrupt block stopped nearly all signing](corrupt-block-fails-unrelated-sessions.md)
 - [A corrupt block keeps erased signatures on disk](corrupt-block-keeps-erased-signature.md)
 - [A corrupt block raised no alert](corrupt-block-raises-no-alert.md)
