@@ -29,8 +29,10 @@ Reserved nonces, their quotas and their release.
 - [A group that lacks its part hides the fault of a signer below it](dead-group-replica-hides-signer-fault.md)
 - [Sessions for a dead replica's nonces block those of its sibling](dead-replica-blocks-reservations-of-sibling.md)
 - [A device without an Announcement lost reservations](device-without-announcement-loses-reservations.md)
+- [The end of a reservation cancels the one with the same ID in another store](equal-nonce-id-cancels-reservation-of-other-store.md)
 - [An expired session stranded its nonce](expired-session-strands-claimed-nonce.md)
 - [A stopped peer's wildcard blocked cancellation checkpoints](expired-wildcard-blocks-checkpoints.md)
+- [The expiry of a failed session ends its live reservation](expiry-of-failed-session-ends-live-reservation.md)
 - [A replica without its audit log kept getting reservations](failing-audit-log-loses-every-reservation.md)
 - [A disk that fills just after a release hides it](full-disk-before-shrink-hides-release.md)
 - [Full disks hid ended reservations and completed closes](full-disks-hide-ended-reservations.md)
@@ -48,6 +50,7 @@ Reserved nonces, their quotas and their release.
 - [A lost reservation stayed unknown](lost-reservation-stays-unknown.md)
 - [A moved holder loses its reservations](moved-holder-loses-reservations.md)
 - [A moved witness loses reservations](moved-witness-loses-reservations.md)
+- [After a new audit key, `ListNonces` omits every earlier reservation](new-audit-key-empties-nonce-list.md)
 - [A coordinator of 8f30687 deleted the release that follows a claim](old-coordinator-deletes-late-release.md)
 - [An old coordinator misread two new nonce records](old-coordinator-misreads-new-records.md)
 - [An overload lost reserved nonces](overload-consumes-reserved-nonces.md)

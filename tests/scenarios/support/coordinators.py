@@ -23,10 +23,11 @@ from support.store_witnesses import (
 from support.tcp_proxy import find_free_port
 
 
-def kill_coordinator_after_claim(cluster, session_path, body):
+def kill_coordinator_after_claim(cluster, session_path, body, is_recorded=IS_CONTROL):
     """Send a session with a reserved nonce, and restart the coordinator during its first write.
 
     The pauses of the signer `a` and of the store witnesses only place the crash at that moment.
+    If `is_recorded`, the crash follows the session's record.
     """
     [coordinator] = cluster.find_processes("coordinator")
     [first], [second] = (cluster.find_processes("signer", name) for name in "ab")
@@ -35,7 +36,7 @@ def kill_coordinator_after_claim(cluster, session_path, body):
     suspend_process(first)
     join = start_thread(cluster.send_request, "PUT", session_path, body | {"timeout_ms": 4000})
     require(wait_until(has_second_signed, 3, 0.005), "the session has not reached the signer b")
-    for witness in () if IS_CONTROL else witnesses:
+    for witness in () if is_recorded else witnesses:
         suspend_process(witness)
     os.kill(first["pid"], signal.SIGCONT)
     require(wait_until(has_first_signed, 3, 0.005), "the signer a has not signed")
