@@ -18,6 +18,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [The audit log said `signed` for a withheld signature](audit-line-for-withheld-signature.md)
 - [The backup block failed while the audit log grew](backup-block-fails-with-audit-log.md)
 - [The backup of a group's directory failed while it signed](backup-block-fails-with-new-bookmark.md)
+- [The backup of an outdated replica restores as a freeze of the whole signer](backup-of-outdated-replica-freezes-sibling.md)
 - [A blocked audit log hung a coordinator's calls](blocked-audit-log-hangs-calls.md)
 - [A signer's blocked audit log raised no alert](blocked-signer-audit-log-raises-no-alert.md)
 - [The ceremony replaced a tree's key, and said nothing of approvers](ceremony-changes-tree-key.md)

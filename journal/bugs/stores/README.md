@@ -27,6 +27,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A corrupt block of keys stops backups and retention](corrupt-key-block-stops-maintenance.md)
 - [A corrupt last block of values stops the store](corrupt-last-block-stops-store.md)
 - [A corrupt block on the leader hid records on every member](corrupt-leader-block-hides-records.md)
+- [A corrupt frame in an older segment of the Raft log sets no metric](corrupt-old-log-segment-is-unreported.md)
 - [Lookups failed on a full disk](crash-then-full-disk-blocks-lookups.md)
 - [A damaged unique ID stopped purges](damaged-unique-id-stops-purges.md)
 - [A disk stall delayed the election after it had ended](ended-disk-stall-delays-election.md)
