@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -264,7 +264,8 @@ impl StoreAdapter {
                 if let Err(error) = adapter.store.publish_status(status) {
                     tracing::warn!(%error, "the status was not sent to the peer coordinators");
                 }
-                machine.set_wall_clock(Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
+                let horizon = machine.get_store_status().horizon;
+                machine.set_wall_clock(Instant::now(), adapter.retention.read_record_time(horizon));
                 let view = adapter.store.get_peer_view();
                 let statuses = view.statuses.into_iter().map(|status| (status.age, status.payload));
                 machine.set_peer_statuses(
@@ -324,6 +325,11 @@ impl Dependency for StoreAdapter {
                 counters.written_record_count as f64,
             ),
             ("store_failed_syncs_total", "Commits that failed.", counters.failed_sync_count as f64),
+            (
+                "store_swept_horizon_seconds",
+                "The retention horizon of the latest complete sweep.",
+                self.retention.get_swept_time().as_secs_f64(),
+            ),
             ("store_damaged", "1 if the store has a corrupt block.", counters.is_damaged.into()),
             ("store_ready", "1 if the record store accepts operations.", self.is_ready().into()),
         ];

@@ -6,9 +6,9 @@
 //! times for half of `retention_s`. Nothing expires until it has run for `retention_s`, and until then the metric
 //! counts those seconds.
 //!
-//! Apart from its deletions, a sweep uses at most 5% of one thread. In a replicated store the leader sweeps, and
-//! the other members delete what it has left after 60 s. RocksDB frees the space at the next purge, and
-//! PostgreSQL at its next vacuum.
+//! Apart from its deletions, sweeps use about 5% of one thread, but pause for at most a tenth of `retention_s`.
+//! In a replicated store the leader sweeps, and the other members delete what it has left after 60 s.
+//! RocksDB frees the space at the next purge, and PostgreSQL at its next vacuum.
 
 use bytes::Bytes;
 use uuid::fmt::Hyphenated;

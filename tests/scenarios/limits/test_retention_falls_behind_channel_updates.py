@@ -12,7 +12,7 @@ import time
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import start_bench
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
@@ -37,7 +37,6 @@ def measure_first_record_age_s(coordinator):
     return round(started_at - int(session_id[-36:-23].replace("-", ""), 16) / 1000)
 
 
-@known_issue
 @pytest.mark.under_load
 def test_retention_falls_behind_channel_updates():
     with create_two_signer_cluster("--allow-counterparty", "--retention-s", RETENTION_S) as cluster:

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from support.api import create_uuid7, describe_answer, wait_for_horizon
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import reserve_nonce
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
@@ -22,7 +22,6 @@ RETENTION_S = 15
 CLOCK_ERROR_S = -60
 
 
-@known_issue
 def test_clock_behind_deletes_ended_reservation():
     options = "--allow-counterparty", "--retention-s", RETENTION_S
     with create_two_signer_cluster(*options) as cluster:

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from support.api import create_uuid7, describe_answer, wait_for_horizon
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
 from support.processes import restart_with
@@ -19,7 +19,6 @@ RETENTION_S = 15
 CLOCK_ERROR_S = -60
 
 
-@known_issue
 def test_clock_behind_omits_sessions_from_list():
     with create_two_signer_cluster("--retention-s", RETENTION_S) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

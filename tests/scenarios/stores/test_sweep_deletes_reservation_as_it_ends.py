@@ -12,7 +12,7 @@ import contextlib
 import time
 
 from support.api import create_uuid7, describe_answer, open_connection, send_call, wait_for_horizon
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import reserve_nonces
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -35,7 +35,6 @@ def delay_witness_links(cluster, coordinator):
     require(reload_process(coordinator), "the reload failed")
 
 
-@known_issue
 def test_sweep_deletes_reservation_as_it_ends():
     options = "--coordinators", 3, "--allow-counterparty", "--retention-s", RETENTION_S
     with create_two_signer_cluster(*options) as cluster:

@@ -4,12 +4,21 @@
 //! the first time that both a client's ID and the system time have reached. A *waiting period* of running
 //! time follows, which the horizon itself counts from Unix time 0. During the first half of that wait the
 //! clock catches up to further such times. From then on it only advances with running time.
+//!
+//! A brief error of both can thus leave the retention clock ahead. So the horizon itself also advances with
+//! running time, and *jumps* only to a system time that has been steady: once at the end of the wait, and
+//! later only if it lags, as after the period was shortened.
 
 use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
 
 use crate::Horizon;
+
+/// The system time is steady after half of the retention period without a step, and at the latest after this.
+const MAX_STEADY_DURATION: Duration = Duration::from_secs(3600);
+/// A smaller advance of the system time against the monotonic clock is no step.
+const MIN_STEP_MS: u64 = 1000;
 
 /// Returns the system time.
 pub fn get_unix_time_ms() -> u64 {
@@ -33,17 +42,67 @@ impl RetentionClock {
     }
 }
 
+/// Bounds the present from below by the stored horizon, whatever the system time is.
+#[derive(Default)]
+pub(super) struct RecordClock {
+    period_ms: Option<u64>,
+    /// The latest bound, and when it was first seen. It stands still while every system time is behind.
+    base: Option<(u64, Instant)>,
+}
+
+impl RecordClock {
+    pub(super) fn set_period(&mut self, period: Duration) {
+        self.period_ms = Some(period.as_millis() as u64);
+    }
+
+    pub(super) fn read_min_time_ms(&mut self, now: Instant, stored: Horizon) -> u64 {
+        let period_ms = self.period_ms.filter(|_| has_jumped(stored)).unwrap_or(u64::MAX);
+        let time_ms = stored.clock_ms.min(stored.time_ms.saturating_add(period_ms));
+        self.base.take_if(|(base_ms, _)| *base_ms != time_ms);
+        time_ms + (now - self.base.get_or_insert((time_ms, now)).1).as_millis() as u64
+    }
+}
+
+/// Returns whether the horizon is a date, and no longer counts the waiting period.
+fn has_jumped(horizon: Horizon) -> bool {
+    horizon.time_ms > horizon.clock_ms / 2
+}
+
 /// Derives each horizon of one coordinator from the stored one.
 pub(super) struct HorizonSchedule {
     period_ms: u64,
     waiting_clock: RetentionClock,
     retention_clock: RetentionClock,
+    /// The system time at the previous call.
+    previous_reading: Option<(u64, Instant)>,
+    first_call_at: Option<Instant>,
+    /// When the system time last stepped forward.
+    step_at: Option<Instant>,
 }
 
 impl HorizonSchedule {
     pub(super) fn new(period: Duration) -> Self {
         let (waiting_clock, retention_clock) = Default::default();
-        Self { period_ms: period.as_millis() as u64, waiting_clock, retention_clock }
+        let (previous_reading, first_call_at, step_at) = Default::default();
+        let period_ms = period.as_millis() as u64;
+        Self { period_ms, waiting_clock, retention_clock, previous_reading, first_call_at, step_at }
+    }
+
+    fn record_system_time(&mut self, now: Instant, time_ms: u64) {
+        self.first_call_at.get_or_insert(now);
+        if let Some((previous_ms, instant)) = self.previous_reading.replace((time_ms, now))
+            && time_ms >= previous_ms + (now - instant).as_millis() as u64 + MIN_STEP_MS
+        {
+            self.step_at = Some(now);
+        }
+    }
+
+    /// A process may have started with a wrong time. That delays only a later jump, since restarts
+    /// must not keep the wait from ending.
+    fn can_jump(&self, now: Instant, stored: Horizon) -> bool {
+        let steady_duration = Duration::from_millis(self.period_ms / 2).min(MAX_STEADY_DURATION);
+        let steady_since = self.step_at.or(self.first_call_at.filter(|_| has_jumped(stored)));
+        steady_since.is_none_or(|instant| now - instant >= steady_duration)
     }
 
     /// `stored` was read before `now`. `evidence_ms` is the time in a client's ID, or 0.
@@ -54,6 +113,7 @@ impl HorizonSchedule {
         stored: Horizon,
         evidence_ms: u64,
     ) -> Horizon {
+        self.record_system_time(now, system_time_ms);
         if stored.clock_ms == 0 && evidence_ms == 0 {
             return stored;
         }
@@ -63,8 +123,11 @@ impl HorizonSchedule {
             min_time_ms = min_time_ms.max(evidence_ms.min(system_time_ms));
         }
         let clock_ms = self.retention_clock.read_time_ms(now, min_time_ms).min(system_time_ms);
-        let max_time_ms = if waited_ms < self.period_ms { waited_ms } else { u64::MAX };
-        Horizon { time_ms: clock_ms.saturating_sub(self.period_ms).min(max_time_ms), clock_ms }
+        let can_jump = waited_ms >= self.period_ms && self.can_jump(now, stored);
+        let max_time_ms = if can_jump { u64::MAX } else { waited_ms };
+        let time_ms = clock_ms.saturating_sub(self.period_ms).min(max_time_ms);
+        self.waiting_clock.read_time_ms(now, time_ms);
+        Horizon { time_ms, clock_ms }
     }
 }
 
@@ -119,6 +182,45 @@ mod tests {
                 let is_wrong = (first_s..first_s + PERIOD_S / 2).contains(&elapsed_s);
                 [time_ms + u64::from(is_wrong) * ERROR_MS; 2].into()
             }));
+        }
+    }
+
+    #[test]
+    fn later_error_of_the_system_time_does_not_confirm_an_error_of_both() {
+        for first_s in (PERIOD_S + 1..2 * PERIOD_S).step_by(3) {
+            assert_on_time(run_schedule(|elapsed_s, time_ms| match elapsed_s {
+                0..3 => [time_ms + ERROR_MS; 2].into(),
+                _ if (first_s..first_s + PERIOD_S / 3).contains(&elapsed_s) => {
+                    (time_ms + ERROR_MS, time_ms)
+                }
+                _ => (time_ms, time_ms),
+            }));
+        }
+    }
+
+    #[test]
+    fn shorter_period_applies_after_half_of_it() {
+        let (start, period_ms) = (Instant::now(), PERIOD_S * 1000);
+        let mut stored = Horizon { time_ms: START_MS - 9 * period_ms, clock_ms: START_MS };
+        let mut schedule = HorizonSchedule::new(Duration::from_secs(PERIOD_S));
+        for elapsed_s in 0..=PERIOD_S / 2 {
+            let (now, time_ms) =
+                (start + Duration::from_secs(elapsed_s), START_MS + elapsed_s * 1000);
+            stored = stored.merge(schedule.compute_horizon(now, time_ms, stored, 0));
+            let period_count = if elapsed_s < PERIOD_S / 2 { 9 } else { 1 };
+            assert_eq!(time_ms - stored.time_ms, period_count * period_ms);
+        }
+    }
+
+    #[test]
+    fn record_clock_runs_while_the_horizon_stands_and_ignores_a_clock_that_is_ahead() {
+        let (start, period) = (Instant::now(), Duration::from_secs(PERIOD_S));
+        for clock_ms in [START_MS, START_MS + ERROR_MS] {
+            let mut clock = RecordClock::default();
+            clock.set_period(period);
+            let stored = Horizon { time_ms: START_MS - PERIOD_S * 1000, clock_ms };
+            assert_eq!(clock.read_min_time_ms(start, stored), START_MS);
+            assert_eq!(clock.read_min_time_ms(start + period, stored), START_MS + PERIOD_S * 1000);
         }
     }
 

@@ -1,6 +1,6 @@
 //! One pass over a store's keys that deletes the expired records.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,61 +19,53 @@ use crate::{
 const MAX_KEYS_PER_DELETION: usize = 128;
 /// A page waits for about six store operations in sequence.
 const MAX_CONCURRENT_PAGES: usize = 8;
-/// This much of a scan belongs to the deletion of a key that it finds. The rest skips deleted keys.
-const SCAN_DURATION_PER_KEY: Duration = Duration::from_micros(10);
 
 /// Returns the keys to delete atomically on account of a key that the horizon covers.
 ///
 /// The second parameter returns a key's value, or `None` if that has yet to be read. The function
-/// then returns `None` as well, and is called again. A damaged value is [`UNREADABLE_VALUE`].
+/// then returns `None` as well, and is called again. The values of one call are from one snapshot.
+/// A damaged value is [`UNREADABLE_VALUE`].
 pub type SelectExpiredKeys =
     fn(&[u8], &mut dyn FnMut(&Bytes) -> Option<Option<Bytes>>) -> Option<Vec<Bytes>>;
 
 /// Deletes what `select_keys` names for each key that `horizon`, which `store` has reached, covers.
-/// Returns the time spent on finding those keys.
+/// Returns the part of its time that went to keys which remain, and which the next sweep visits again.
 pub async fn sweep_store(
     store: &(impl ExpiringStore + ?Sized),
     horizon: Horizon,
     select_keys: SelectExpiredKeys,
 ) -> Result<Duration, StoreError> {
-    let mut search_duration = Duration::ZERO;
+    let (start_time, mut listed_count, mut deleted_count) = (Instant::now(), 0, 0);
     let mut next_key = (horizon.time_ms > 0).then(Bytes::new);
     while next_key.is_some() {
         let mut pages = Vec::new();
         while let Some(start_key) = next_key.take_if(|_| pages.len() < MAX_CONCURRENT_PAGES) {
-            let start_time = Instant::now();
             let keys = store.list_keys(start_key).await?;
+            listed_count += keys.len();
             next_key = keys.get(SCAN_PAGE_KEYS - 1).map(|key| find_next_key(key, horizon));
-            pages.push(sweep_page(store, horizon, select_keys, keys, start_time.elapsed()));
+            pages.push(sweep_page(store, horizon, select_keys, keys));
         }
-        search_duration += try_join_all(pages).await?.iter().sum::<Duration>();
+        deleted_count += try_join_all(pages).await?.iter().sum::<usize>();
     }
-    Ok(search_duration)
+    let remaining_count = listed_count.saturating_sub(deleted_count);
+    Ok(start_time.elapsed().mul_f64(remaining_count as f64 / listed_count.max(1) as f64))
 }
 
-/// Returns the part of the page's time that counts as search.
+/// Returns the number of deleted keys, some of which may be on other pages.
 async fn sweep_page(
     store: &(impl ExpiringStore + ?Sized),
     horizon: Horizon,
     select_keys: SelectExpiredKeys,
     mut keys: Vec<Bytes>,
-    scan_duration: Duration,
-) -> Result<Duration, StoreError> {
-    let start_time = Instant::now();
+) -> Result<usize, StoreError> {
     keys.retain(|key| horizon.covers_key(key));
-    let covered_count = keys.len();
     let positions = keys.extract_if(.., |key| is_system_key(key));
     let mut groups = Vec::from_iter(positions.map(|key| vec![key]));
     groups.extend(select_groups(store, keys, select_keys).await?);
-    let search_duration = if groups.len() * 2 > covered_count {
-        scan_duration.saturating_sub(SCAN_DURATION_PER_KEY * groups.len() as u32)
-    } else {
-        scan_duration + start_time.elapsed()
-    };
     for groups in groups.chunks(MAX_KEYS_PER_DELETION) {
         delete_groups(store, horizon, groups.to_vec()).await?;
     }
-    Ok(search_duration)
+    Ok(groups.iter().map(Vec::len).sum())
 }
 
 /// Deletes those of `groups` that have no key in a damaged block.
@@ -127,34 +119,45 @@ fn find_next_covered_spelling(text: &[u8], horizon: Horizon) -> Option<Vec<u8>> 
 }
 
 /// Returns the non-empty result of `select_keys` for each of `undecided_keys`.
+///
+/// Each round reads all that the undecided keys need, also what an earlier one has read. Values from
+/// two rounds could show a state that never existed, such as a finished reservation without its ending.
 async fn select_groups(
     store: &(impl ExpiringStore + ?Sized),
     mut undecided_keys: Vec<Bytes>,
     select_keys: SelectExpiredKeys,
 ) -> Result<Vec<Vec<Bytes>>, StoreError> {
-    let mut groups = Vec::new();
+    let (mut groups, mut unreadable_keys) = (Vec::new(), HashSet::new());
     let mut values: HashMap<Bytes, Option<Bytes>> = HashMap::new();
+    // A key's needs only grow, so that the rounds end although the values change.
+    let mut needs = HashMap::<Bytes, BTreeSet<Bytes>>::new();
     loop {
-        let mut unread_keys = BTreeSet::new();
-        let mut get_value = |key: &Bytes| {
-            let value = values.get(key).cloned();
-            unread_keys.extend(value.is_none().then(|| key.clone()));
-            value
-        };
         undecided_keys.retain(|key| {
-            let Some(group) = select_keys(key, &mut get_value) else { return true };
+            let mut needed_keys = needs.remove(key).unwrap_or_default();
+            let mut get_value = |key: &Bytes| {
+                if unreadable_keys.contains(key) {
+                    return Some(Some(Bytes::from_static(UNREADABLE_VALUE)));
+                }
+                needed_keys.insert(key.clone());
+                values.get(key).cloned()
+            };
+            let Some(group) = select_keys(key, &mut get_value) else {
+                needs.insert(key.clone(), needed_keys);
+                return true;
+            };
             groups.extend((!group.is_empty()).then_some(group));
             false
         });
-        if unread_keys.is_empty() {
+        if undecided_keys.is_empty() {
             return Ok(groups);
         }
-        let keys = Vec::from_iter(unread_keys);
+        let keys = needs.values().flatten().filter(|key| !unreadable_keys.contains(*key));
+        let keys = Vec::from_iter(BTreeSet::from_iter(keys.cloned()));
         match store.read_values(keys.clone()).await {
             Err(StoreError::UnreadableKey { key, .. }) if keys.contains(&key) => {
-                values.insert(key, Some(Bytes::from_static(UNREADABLE_VALUE)));
+                unreadable_keys.insert(key);
             }
-            result => values.extend(keys.into_iter().zip(result?)),
+            result => values = keys.into_iter().zip(result?).collect(),
         }
     }
 }
