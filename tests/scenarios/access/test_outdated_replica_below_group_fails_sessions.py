@@ -8,7 +8,7 @@ With `--control` the replica restarts on its current disk.
 
 import time
 
-from support.assertions import check_promise, known_issue, require
+from support.assertions import check_promise, require
 from support.cluster import Cluster, write_topology
 from support.config import get_config_path, replace_text
 from support.processes import read_metric, reload_process
@@ -20,7 +20,6 @@ def add_parent(replica):
     require(reload_process(replica), "the reload with another parent failed")
 
 
-@known_issue
 def test_outdated_replica_below_group_fails_sessions() -> None:
     topology = write_topology(list("abc"), {"g": ["b", "c"]}, {"t": ["a", "g"]})
     with Cluster(topology, "--signer-replicas", 2) as cluster:

@@ -8,14 +8,13 @@ With `--control` the replica restarts on its current disk.
 
 import time
 
-from support.assertions import check_promise, known_issue, require
+from support.assertions import check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.processes import read_metric, set_rate_limit
 from support.signer_replicas import restart_on_older_disk, sign_for
 from support.tables import TABLE_OPTIONS
 
 
-@known_issue
 def test_outdated_replica_fails_sessions_of_siblings() -> None:
     with create_two_signer_cluster(*TABLE_OPTIONS) as cluster:
         cluster.wait_until_signing("t")

@@ -9,7 +9,6 @@ use std::time::Instant;
 use nestsig_musig::Contribution;
 use nestsig_wire::listing::Label;
 use nestsig_wire::machine::LinkId;
-use nestsig_wire::report::Reason;
 use nestsig_wire::reservation_id::get_attempt_family;
 use nestsig_wire::{
     AttemptId, ChildRecord, FetchAndSignRequest, FetchRequest, NonceState, RequestHeader,
@@ -95,8 +94,10 @@ impl<T> Parents<T> {
             return self.send_nonce_state(now, query, NonceState::Unknown);
         }
         // A group's children cannot tell its parents apart, so only the tree's own may rebuild.
-        if nonce_id.is_none() && self.check_request(link_id, &header, true, false).is_err() {
-            return self.reject_query(now, query, Reason::Refused);
+        if nonce_id.is_none()
+            && let Err(reason) = self.check_request(link_id, &header, true, false)
+        {
+            return self.reject_query(now, query, reason);
         }
         let fetch = Fetch { query, accepts_cached, reservation_id, awaits_holders, label, account };
         self.items.push_back(ParentItem::Fetch(Box::new(fetch)));

@@ -99,6 +99,19 @@ impl FreezeState {
         self.freeze_id.is_some()
     }
 
+    pub(super) fn get_freeze_id(&self) -> Option<FreezeId> {
+        self.freeze_id
+    }
+
+    pub(super) fn get_replica_state(&self) -> ReplicaState {
+        self.replica
+    }
+
+    /// Returns whether the replica is outdated, while its siblings may sign.
+    pub(super) fn stops_only_itself(&self) -> bool {
+        self.replica.is_outdated && !self.is_frozen()
+    }
+
     /// Returns whether the replica is frozen or outdated.
     pub(super) fn is_stopped(&self) -> bool {
         self.is_frozen() || self.replica.is_outdated

@@ -35,6 +35,7 @@ pub struct Policy {
 pub(super) enum Rule {
     Enrollment,
     Frozen,
+    Outdated,
     Trees,
     Channels,
     Approver,
@@ -49,6 +50,7 @@ impl Rule {
         match self {
             Self::Enrollment => "enrollment",
             Self::Frozen => "frozen",
+            Self::Outdated => "outdated",
             Self::Trees => "trees",
             Self::Channels => "channels",
             Self::Approver => "approver",
@@ -66,7 +68,7 @@ impl Rule {
                 Reason::Refused
             }
             Self::RateLimit => Reason::RateLimited,
-            Self::ApproverUnavailable | Self::AuditLog => Reason::Unavailable,
+            Self::Outdated | Self::ApproverUnavailable | Self::AuditLog => Reason::Unavailable,
         }
     }
 }
@@ -74,8 +76,8 @@ impl Rule {
 /// Evaluates a [`Policy`].
 pub(super) struct PolicyEngine {
     policy: Policy,
-    /// The signer is frozen or outdated, whatever `policy` says.
-    is_stopped: bool,
+    /// Present while the signer is frozen or outdated, whatever `policy` says.
+    stop_rule: Option<Rule>,
     allowed_tree_keys: FxHashSet<KeyBytes>,
     rate_limit: TokenBucket,
     approver_generation: u64,
@@ -91,7 +93,7 @@ impl PolicyEngine {
             .collect();
         Self {
             policy,
-            is_stopped: false,
+            stop_rule: None,
             allowed_tree_keys,
             rate_limit: TokenBucket::default(),
             approver_generation: 0,
@@ -105,7 +107,7 @@ impl PolicyEngine {
     /// Replaces the policy without refilling the token bucket.
     pub(super) fn reload(&mut self, policy: Policy, enrollments: &Enrollments) {
         *self = Self {
-            is_stopped: self.is_stopped,
+            stop_rule: self.stop_rule,
             rate_limit: self.rate_limit,
             approver_generation: self.approver_generation,
             ..Self::new(policy, enrollments)
@@ -113,12 +115,17 @@ impl PolicyEngine {
     }
 
     /// Returns whether the value has changed.
-    pub(super) fn set_stopped(&mut self, is_stopped: bool) -> bool {
-        std::mem::replace(&mut self.is_stopped, is_stopped) != is_stopped
+    pub(super) fn set_stop_rule(&mut self, rule: Option<Rule>) -> bool {
+        std::mem::replace(&mut self.stop_rule, rule) != rule
+    }
+
+    /// Returns the rule that forbids every request, if any.
+    pub(super) fn get_stop_rule(&self) -> Option<Rule> {
+        self.stop_rule.or(self.policy.is_frozen.then_some(Rule::Frozen))
     }
 
     pub(super) fn is_frozen(&self) -> bool {
-        self.is_stopped || self.policy.is_frozen
+        self.get_stop_rule().is_some()
     }
 
     pub(super) fn invalidate_approvals(&mut self) {
@@ -169,8 +176,8 @@ impl PolicyEngine {
         {
             return Some(Rule::Enrollment);
         }
-        if self.is_frozen() {
-            return Some(Rule::Frozen);
+        if let Some(rule) = self.get_stop_rule() {
+            return Some(rule);
         }
         if !self.allows_tree(tree_key) {
             return Some(Rule::Trees);

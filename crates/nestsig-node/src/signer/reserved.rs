@@ -11,7 +11,6 @@ use nestsig_wire::report::Reason;
 use nestsig_wire::{NonceState, SigningContext};
 
 use super::Signer;
-use super::policy::Rule;
 use super::signing::{Payload, SigningTask};
 use crate::parents::{Query, Request, ReservationKey};
 
@@ -134,8 +133,8 @@ impl Signer {
 
     /// Returns what keeps a task with a nonce of `incarnation_id` from ending, other than time.
     fn find_stall_reason(&mut self, now: Instant, incarnation_id: IncarnationId) -> Option<Reason> {
-        if self.policy.is_frozen() {
-            return Some(Rule::Frozen.get_reason());
+        if let Some(rule) = self.policy.get_stop_rule() {
+            return Some(rule.get_reason());
         }
         let is_blocked = !self.witnesses.is_responsive(now, incarnation_id)
             || self.lacks_peers()

@@ -167,9 +167,10 @@ impl Witnesses {
             .collect()
     }
 
-    /// Returns the incarnation for new nonces, or `None` while its witness is stalled.
+    /// Returns the incarnation for new nonces, or `None` while its witness is stalled or the replica is outdated.
     pub(super) fn get_issuing_incarnation(&self) -> Option<Incarnation> {
-        self.get_active().filter(|_| !self.is_stalled)?.get_incarnation()
+        let is_issuing = !self.is_stalled && !self.freeze.stops_only_itself();
+        self.get_active().filter(|_| is_issuing)?.get_incarnation()
     }
 
     /// Returns the incarnation `id`, unless it has ended.

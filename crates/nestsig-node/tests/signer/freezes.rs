@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use nestsig_node::signer::{ReplicaState, Signer, StateChange};
 use nestsig_node::witness::{
-    LegacyRegisters, SettingsVersion, SignerRecord, SignerRecords, Witness, WitnessReply,
-    WitnessRequest, compute_initial_head,
+    LegacyRegisters, RecordRequest, SettingsVersion, SignerRecord, SignerRecords, Witness,
+    WitnessReply, WitnessRequest, compute_initial_head,
 };
 use nestsig_wire::machine::{Action, Event, LinkId, StateMachine};
 use nestsig_wire::{decode_frame, encode_frame};
@@ -77,8 +77,13 @@ fn change_settings(network: &mut Network, digest: u8) {
 }
 
 fn can_sign(network: &mut Network) -> bool {
-    let reply = network.sign_with_fresh_nonce(TREE_KEY);
-    assert!([Reply::Signed, REFUSED].contains(&reply), "{reply:?}");
+    let reply = match network.request_nonce(false) {
+        Reply::Nonce(nonce) => network.sign_with_nonce(nonce, TREE_KEY),
+        failure => failure,
+    };
+    let is_outdated = network.signer.get_stop_cause() == Some(StateChange::Outdated);
+    let failure = if is_outdated { UNAVAILABLE } else { REFUSED };
+    assert!([Reply::Signed, failure].contains(&reply), "{reply:?}");
     reply == Reply::Signed
 }
 
@@ -226,6 +231,37 @@ fn replica_is_outdated_exactly_if_it_lacks_its_own_latest_settings() {
         assert_eq!(network.state_changes.contains(&StateChange::Outdated), is_outdated);
         assert_eq!(count_frozen_witnesses(&network), 0);
     }
+}
+
+#[test]
+fn outdated_replica_leaves_every_request_to_its_siblings_until_it_is_frozen_or_resumed() {
+    let mut network = start_network();
+    // A failover would erase the pooled nonce.
+    network.disconnect_witness(1);
+    let [pooled, reserved] = [false, true].map(|is_reserved| network.commit_nonce(is_reserved));
+    let settings = SettingsVersion { number: 2, digest: [2; 32] };
+    let request = RecordRequest::SetSettings { replica: [1; 32], settings, legacy_freeze: [7; 12] };
+    let (witness, link) = (&mut network.witnesses[0].machine, LinkId(900));
+    witness.handle_event(network.now, Event::InboundOpened { link, peer_name: "leaf".into() });
+    let frame = encode_frame([WitnessRequest::Record(request)]);
+    witness.handle_event(network.now, Event::InboundFrame { link, frame });
+    witness.handle_event(network.now, Event::InboundClosed { link });
+    network.disconnect_witness(0);
+    network.witnesses[0].machine.advance(network.now, &mut Vec::new());
+    network.connect_witness(0);
+
+    assert!(!network.signer.is_ready());
+    assert_eq!(network.sign_with_nonce(pooled, TREE_KEY), UNAVAILABLE);
+    assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), UNAVAILABLE);
+    assert_eq!(
+        [false, true].map(|is_reserved| network.request_nonce(is_reserved)),
+        [UNAVAILABLE; 2]
+    );
+    freeze_signer(&mut network, 1);
+    assert_eq!(network.sign_with_fresh_nonce(TREE_KEY), REFUSED);
+    unfreeze_signer(&mut network);
+    assert!(network.signer.is_ready());
+    assert_eq!(network.sign_with_nonce(reserved, create_counterparty_selector()), Reply::Signed);
 }
 
 #[test]
