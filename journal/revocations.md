@@ -16,6 +16,8 @@ A group, coordinator or witness that restarted on an older disk accepted every k
 | A node signs what its replicas have revoked | Rejected. What a thief signs would then outlast the revocation of the stolen key. |
 | **Each TLS key signs a statement, and peers return it to that name** | Chosen. One mechanism below the state machines serves all four roles. |
 
+A signer's replicas may have no common peer but the revoked parent, so they [also exchange statements directly](bugs/access/revocation-misses-other-replica.md).
+
 ## Why nobody waits
 
 A statement is the first message of a link in each direction, and takes effect before the frames behind it. Every read and write of a connection first checks for a

@@ -41,6 +41,11 @@ while the record has a freeze, or later settings than that link has reported. It
 A register of 21bc6881 is an opaque hash, so a witness cannot tell which ones are freezes. It keeps them read-only, and shows them to signers of that release as before. An
 upgraded signer sends the hash that it would have written if frozen with its current files, and a match becomes a freeze. A frozen signer that keeps its disk needs neither.
 
+## Replicas and former witnesses
+
+Replicas need no witness in common, so they also [tell each other](bugs/access/freeze-misses-replica.md) which replicas they know. A replica keeps its
+[former witnesses](bugs/access/restore-with-former-witness-lifts-freeze.md) informed, and an outdated one [leaves its requests to its siblings](bugs/access/outdated-replica-fails-sessions.md).
+
 ## What remains
 
 - A freeze that never left the restored machine is gone: the same state must sign in an execution without it. `freeze` fails in that case.

@@ -7,6 +7,9 @@ use anyhow::{Context, Result, ensure};
 use nestsig_config::files;
 use time::UtcDateTime;
 
+/// The word in the file `frozen` of a replica that stops only itself.
+pub const OUTDATED_CAUSE: &str = "outdated";
+
 /// What an owner asks of a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OwnerRequest {

@@ -1,6 +1,7 @@
 //! `nestsig freeze`, `unfreeze`, `cordon` and `uncordon`: an owner's requests to running replicas.
 
-use std::io::{ErrorKind, Write};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,18 +9,22 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use futures::{Stream, StreamExt, stream};
-use nestsig_config::{Address, ConfigFields, NodeConfig, files};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use nestsig_config::{Address, ConfigFields, NodeConfig, ReplicaPeer, files};
 use nestsig_host::owner::OwnerRequest;
 use nestsig_host::settings::load_credentials;
 use nestsig_node::signer::Signer;
 use nestsig_node::witness::RecordStatus;
-use nestsig_proto::v1::Frame;
-use nestsig_proto::v1::link_client::LinkClient;
-use nestsig_tls::{Target, create_channel, create_endpoint, remove_status_details};
+use nestsig_tls::Target;
 use tokio::time::Instant;
-use tonic::Streaming;
 
+use crate::former_witnesses::FormerWitnesses;
+use crate::link::RequestLink;
+use crate::siblings::{
+    DISCOVERY_DURATION, REPLICA_QUERY, ReplicaList, add_published_addresses, get_descriptor_path,
+    is_absent,
+};
 use crate::table_report::{TABLE_QUERY, TableReport};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,7 +44,11 @@ const PENDING_PREFIX: &str = "pending: ";
 const UNSAVED_PREFIX: &str = "unsaved: ";
 
 /// Returns `None` if `frame` is no query, and an error that names the witnesses if there are any.
-pub(crate) fn answer_record_query(signer: &Signer, frame: &[u8]) -> Option<Result<(), String>> {
+pub(crate) fn answer_record_query(
+    signer: &Signer,
+    former_witnesses: &FormerWitnesses,
+    frame: &[u8],
+) -> Option<Result<(), String>> {
     let is_expected: fn(RecordStatus) -> bool = match str::from_utf8(frame).ok()? {
         FREEZE_QUERY => |status| status.freeze_id.is_some(),
         UNFREEZE_QUERY => |status| !status.refuses_extensions(),
@@ -47,7 +56,10 @@ pub(crate) fn answer_record_query(signer: &Signer, frame: &[u8]) -> Option<Resul
     };
     let others =
         signer.iter_saved_statuses().filter(|(_, status)| !status.is_some_and(is_expected));
-    let names = Vec::from_iter(others.map(|(name, _)| name));
+    let mut names = Vec::from_iter(others.map(|(name, _)| name.to_owned()));
+    if frame == FREEZE_QUERY.as_bytes() {
+        names.extend(former_witnesses.list_unsaved(signer.get_freeze_id()));
+    }
     Some(if names.is_empty() {
         Ok(())
     } else {
@@ -66,17 +78,13 @@ enum Confirmation {
     Complete,
 }
 
-fn count_confirmations(results: &[Confirmation]) -> usize {
-    results.iter().filter(|result| **result != Confirmation::None).count()
-}
-
 /// The arguments of `freeze`.
 #[derive(clap::Args)]
 pub struct FreezeArguments {
     /// The configuration of a replica on this machine, whose TLS key authorizes the request.
     #[arg(long = "config", value_name = "FILE")]
     config_path: PathBuf,
-    /// Replicas besides that one and those in the descriptor.toml next to the configuration.
+    /// Replicas besides those in any replica's descriptor.toml or [replication].
     #[arg(value_name = "HOST:PORT")]
     addresses: Vec<Address>,
 }
@@ -101,26 +109,32 @@ pub struct CordonArguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub(crate) async fn freeze_replicas(arguments: FreezeArguments) -> Result<()> {
-    let FreezeArguments { config_path, mut addresses } = arguments;
-    let descriptor_path = config_path.with_file_name("descriptor.toml");
-    let descriptor_result = match descriptor_path.symlink_metadata() {
-        Err(error) if error.kind() == ErrorKind::NotFound && !addresses.is_empty() => Ok(()),
-        _ => add_published_addresses(&descriptor_path, &mut addresses),
+    let FreezeArguments { config_path, addresses } = arguments;
+    let (mut addresses, descriptor_path) =
+        (BTreeSet::from_iter(addresses), get_descriptor_path(&config_path));
+    let descriptor_result = match is_absent(&descriptor_path) && !addresses.is_empty() {
+        true => Ok(()),
+        false => add_published_addresses(&descriptor_path, &mut addresses),
     };
     let replica = Replica::read(&config_path, OwnerRequest::Freeze)?;
-    addresses.sort_by(|first, second| first.as_str().cmp(second.as_str()));
-    addresses.dedup();
-    addresses.retain(|address| Some(address.as_str()) != replica.get_address().as_deref());
+    let table = replica.fields.get::<Vec<ReplicaPeer>>("replication.replicas");
+    addresses.extend(table.into_iter().flatten().map(|peer| peer.address));
 
-    let requests = join_all(addresses.iter().map(|address| replica.send_request(address)));
-    let (local_result, results) = join(replica.apply_locally(), requests).await;
-    let (expected, actual) = (results.len(), count_confirmations(&results));
+    let (local_result, Search { results, errors }) =
+        join(replica.apply_locally(), replica.freeze_siblings(addresses)).await;
+    let (unconfirmed, results): (Vec<_>, Vec<_>) =
+        results.into_iter().partition(|(_, result)| *result == Confirmation::None);
     ensure!(
-        actual == expected,
-        "expected {expected} other replicas of `{}` to confirm, got {actual}. On each remaining one, create \
-         the file `frozen` beside its configuration and send SIGHUP",
-        replica.node.name
+        unconfirmed.is_empty(),
+        "expected {} other replicas of `{}` to confirm, got {}. On each of {}, create the file `frozen` beside its \
+         configuration and send SIGHUP. If one is gone for good, remove it from each replica's descriptor.toml \
+         and [replication], and reload them",
+        unconfirmed.len() + results.len(),
+        replica.node.name,
+        results.len(),
+        Vec::from_iter(unconfirmed.iter().map(|(address, _)| address.as_str())).join(", ")
     );
+    let results = Vec::from_iter(results.into_iter().map(|(_, result)| result));
     ensure!(
         local_result != Confirmation::None,
         "the replica of {} did not confirm",
@@ -138,21 +152,26 @@ pub(crate) async fn freeze_replicas(arguments: FreezeArguments) -> Result<()> {
     descriptor_result.context(
         "cannot tell whether every replica is frozen; correct the descriptor, or remove it and give \
          all addresses as arguments",
-    )
+    )?;
+    ensure!(
+        errors.is_empty(),
+        "cannot tell whether every replica is frozen: {}",
+        errors.join("; ")
+    );
+    Ok(())
 }
 
-/// Adds each valid address in the descriptor at `path`, even if it returns an error for another one.
-fn add_published_addresses(path: &Path, addresses: &mut Vec<Address>) -> Result<()> {
-    let published: Vec<String> = (ConfigFields::read(path)?.get("addresses"))
-        .with_context(|| format!("{}: expected a list of `addresses`", path.display()))?;
-    let mut result = Ok(());
-    for text in published {
-        match text.parse() {
-            Ok(address) => addresses.push(address),
-            Err(error) => result = Err(error),
-        }
-    }
-    result.with_context(|| path.display().to_string())
+/// The result of freezing every replica that any of them knows of, other than the local one.
+#[derive(Default)]
+struct Search {
+    results: BTreeMap<Address, Confirmation>,
+    /// Why a replica may know of further ones.
+    errors: Vec<String>,
+}
+
+enum SearchStep {
+    Confirmed(Confirmation),
+    Listed { list: Result<ReplicaList>, is_repeat: bool },
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -181,7 +200,8 @@ async fn apply_requests(arguments: LocalArguments, request: OwnerRequest) -> Res
     let replicas = arguments.config_paths.iter().map(|path| Replica::read(path, request));
     let replicas = replicas.collect::<Result<Vec<_>>>()?;
     let results = join_all(replicas.iter().map(Replica::apply_locally)).await;
-    let (expected, actual) = (results.len(), count_confirmations(&results));
+    let expected = results.len();
+    let actual = results.iter().filter(|result| **result != Confirmation::None).count();
     ensure!(actual == expected, "expected {expected} replicas to confirm, got {actual}");
     ensure!(
         !results.contains(&Confirmation::Replica),
@@ -256,6 +276,56 @@ impl Replica {
         Confirmation::None
     }
 
+    /// Freezes each address as soon as it is known, so that an unreachable replica delays no other.
+    async fn freeze_siblings(&self, mut addresses: BTreeSet<Address>) -> Search {
+        let local_address = self.get_address().and_then(|address| address.parse().ok());
+        addresses.extend(local_address.clone());
+        let list_replicas = async |address: Address, delay: Option<Duration>| {
+            tokio::time::sleep(delay.unwrap_or_default()).await;
+            let list = self.query_replicas(&address).await;
+            (address, SearchStep::Listed { list, is_repeat: delay.is_some() })
+        };
+        let freeze_replica = async |address: Address| {
+            let result = self.send_request(&address).await;
+            (address, SearchStep::Confirmed(result))
+        };
+        let (mut search, mut visited, mut steps) =
+            (Search::default(), BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            for address in std::mem::take(&mut addresses) {
+                if visited.insert(address.clone()) {
+                    if local_address.as_ref() != Some(&address) {
+                        steps.push(freeze_replica(address.clone()).boxed_local());
+                    }
+                    steps.push(list_replicas(address, None).boxed_local());
+                }
+            }
+            let Some((address, step)) = steps.next().await else { return search };
+            match step {
+                SearchStep::Confirmed(result) => _ = search.results.insert(address, result),
+                SearchStep::Listed { list: Err(error), .. } => {
+                    search.errors.push(format!("{address}: {error:#}"))
+                }
+                SearchStep::Listed { list: Ok(list), is_repeat } => {
+                    addresses = list.addresses;
+                    let delay = list.remaining_discovery.min(DISCOVERY_DURATION);
+                    if is_repeat || delay.is_zero() {
+                        search.errors.extend(list.error.map(|error| format!("{address}: {error}")));
+                    } else {
+                        steps.push(list_replicas(address, Some(delay)).boxed_local());
+                    }
+                }
+            }
+        }
+    }
+
+    /// A replica of an earlier release lists none.
+    async fn query_replicas(&self, address: &str) -> Result<ReplicaList> {
+        let reply = tokio::time::timeout(REPLY_TIMEOUT, self.receive_reply(address, REPLICA_QUERY));
+        let reply = reply.await.with_context(|| format!("no reply within {REPLY_TIMEOUT:?}"))??;
+        Ok(serde_json::from_slice(&reply).unwrap_or_default())
+    }
+
     fn withdraw_unfreeze(&self) -> Result<()> {
         let marker = self.request.get_marker(&self.config_path);
         match &self.initial_marker {
@@ -297,13 +367,16 @@ impl Replica {
     async fn wait_for_witnesses(&self, address: &str, query: &'static str) -> Option<String> {
         let mut names = Some("(no reply)".to_owned());
         let poll_replica = async {
-            let delays = stream::repeat(RECORD_QUERY_INTERVAL).then(tokio::time::sleep);
-            let mut replies = self.open_link(address, query, delays).await.ok()?;
-            while names.is_some() {
-                let reply = replies.message().await.ok()??.records.escape_ascii().to_string();
+            let mut link = self.open_link(address, query).await?;
+            loop {
+                let reply = link.receive_reply().await?.escape_ascii().to_string();
                 names = (reply != query).then(|| reply.trim_start_matches(PENDING_PREFIX).into());
+                if names.is_none() {
+                    return anyhow::Ok(());
+                }
+                tokio::time::sleep(RECORD_QUERY_INTERVAL).await;
+                link.send_request(query)?;
             }
-            Some(())
         };
         _ = tokio::time::timeout(RECORD_TIMEOUT, poll_replica).await;
         names
@@ -365,24 +438,13 @@ impl Replica {
     }
 
     async fn receive_reply(&self, address: &str, request: &'static str) -> Result<Bytes> {
-        let mut replies = self.open_link(address, request, stream::pending()).await?;
-        Ok(replies.message().await?.context("the link closed without a reply")?.records)
+        self.open_link(address, request).await?.receive_reply().await
     }
 
-    /// Sends `request` at once, and again for each item of `repeats`.
-    async fn open_link(
-        &self,
-        address: &str,
-        request: &'static str,
-        repeats: impl Stream<Item = ()> + Send + 'static,
-    ) -> Result<Streaming<Frame>> {
+    async fn open_link(&self, address: &str, request: &'static str) -> Result<RequestLink> {
         let tls = self.fields.get_tls_files().context("expected a valid [tls] table")?;
         let target = Target::for_node(&self.node.name, address);
-        let channel =
-            create_channel(&load_credentials(&self.node, &tls)?, target, create_endpoint());
-        let frames =
-            stream::iter([()]).chain(repeats).map(move |()| Frame { records: request.into() });
-        Ok(LinkClient::new(remove_status_details(channel)).open(frames).await?.into_inner())
+        RequestLink::open(&load_credentials(&self.node, &tls)?, target, request).await
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Result, ensure};
 use nestsig_config::{PolicyConfig, SignerConfig, ValidSettings};
 use nestsig_host::audit_log::AuditLog;
-use nestsig_host::owner::{Cordon, MarkerFile, OwnerRequest, handle_owner_frame};
+use nestsig_host::owner::{Cordon, MarkerFile, OUTDATED_CAUSE, OwnerRequest, handle_owner_frame};
 use nestsig_host::process::{configure_arithmetic, run_process, serve_nodes};
 use nestsig_host::reload::{
     FixedFile, MachineChange, NodeHost, Restriction, RunningNode, warn_about_fixed_fields,
@@ -25,7 +25,7 @@ use nestsig_node::signer::{
     Policy, ReplicaState, Signer, SignerEffect, SignerSettings, SigningKey, StateChange,
     WitnessAddress,
 };
-use nestsig_node::witness::LegacyDigest;
+use nestsig_node::witness::{LegacyDigest, ReplicaId};
 use nestsig_runtime::process::{Signals, disable_core_dumps};
 use nestsig_runtime::{AccessPolicy, Dependency, Handle, IoThread, NodeOptions, OwnerIdentity};
 use nestsig_tls::Credentials;
@@ -34,14 +34,13 @@ use sha2::{Digest, Sha256};
 
 use crate::approver::Approver;
 use crate::audit::AuditLine;
+use crate::former_witnesses::FormerWitnesses;
 use crate::key::load_key;
 use crate::owner::answer_record_query;
 use crate::replication::Replication;
+use crate::siblings::Siblings;
 use crate::table_report::TABLE_QUERY;
 use crate::version_file::VersionFile;
-
-/// The word in the file `frozen` of a replica that stops only itself.
-const OUTDATED_CAUSE: &str = "outdated";
 
 pub(crate) fn run(config_path: PathBuf) -> Result<()> {
     disable_core_dumps()?;
@@ -52,6 +51,7 @@ pub(crate) fn run(config_path: PathBuf) -> Result<()> {
 struct SignerHost {
     initial: SignerConfig,
     config_path: PathBuf,
+    replica_id: ReplicaId,
     version_file: VersionFile,
     /// The hash of the permissions in the configuration that applies.
     config_digest: Mutex<[u8; 32]>,
@@ -64,6 +64,8 @@ struct SignerHost {
     freeze_file: MarkerFile,
     cordon: Cordon,
     replication: Replication,
+    siblings: Arc<Siblings>,
+    former_witnesses: Arc<FormerWitnesses>,
 }
 
 async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
@@ -76,6 +78,9 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let workers = configure_arithmetic(&config.node)?;
     let key = load_key(&config_path)?;
     let enrollments = load_enrollments(&config.enrollments, key.public_key(), &config.parents)?;
+    // On an overlay file system, this first write changes what `describe_replica` returns.
+    let version_file = VersionFile::open(&config_path);
+    let replica_id = Sha256::digest(describe_replica(&config_path, config.listen)).into();
     let host = Arc::new(SignerHost {
         public_key: key.public_key(),
         enrollment_file: EnrollmentFile::new(key.public_key(), enrollments.clone()),
@@ -86,12 +91,20 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         replication: Replication::new(&config),
         key_files: [&config.key.file, config.key.protection.get_path()].map(FixedFile::new),
         config_digest: hash_permissions(&config).into(),
-        // On an overlay file system, this first write changes what `describe_replica` returns.
-        version_file: VersionFile::open(&config_path),
+        siblings: Siblings::new(replica_id, credentials.clone(), &config_path, &config),
+        former_witnesses: FormerWitnesses::load(&config_path, &config),
+        replica_id,
+        version_file,
         credentials: credentials.clone(),
         config_path: config_path.clone(),
         initial: config,
     });
+    if let Some(address) = host.siblings.find_frozen_sibling().await
+        && !host.has_freeze_file()
+    {
+        tracing::warn!(%address, "another replica is frozen");
+        host.save_state(StateChange::Frozen);
+    }
     let options = NodeOptions {
         credentials,
         listen: Some(host.initial.listen),
@@ -110,7 +123,12 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
             let report = owner_host.replication.create_report(signer, owner_host.cordon.is_set());
             return Err(serde_json::json!(report).to_string());
         }
-        answer_record_query(signer, frame).unwrap_or_else(|| {
+        if let Some(reply) =
+            owner_host.siblings.answer_frame(frame, signer.get_freeze_id().is_some())
+        {
+            return Err(reply);
+        }
+        answer_record_query(signer, &owner_host.former_witnesses, frame).unwrap_or_else(|| {
             handle_owner_frame(frame, |request| owner_host.apply_request(signer, now, request))
         })
     });
@@ -137,6 +155,8 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
             tokio::spawn(policy_host.approver.clone().probe_periodically(probe_handle));
         })
         .await;
+    tokio::spawn(host.siblings.clone().exchange_periodically());
+    tokio::spawn(host.former_witnesses.clone().follow_signer(handle.clone()));
     let node = RunningNode::new(handle, host.clone(), config_path, host.initial.clone());
     let mut dependencies: Vec<Arc<dyn Dependency>> = vec![host.approver.clone()];
     dependencies.extend(host.audit_log.clone().map(|log| log as Arc<dyn Dependency>));
@@ -164,7 +184,7 @@ impl SignerHost {
         };
         let mut signer = Signer::new(settings, key, &*generate_seed()?)?;
         let replica = ReplicaState {
-            id: Sha256::digest(describe_replica(&self.config_path, config.listen)).into(),
+            id: self.replica_id,
             settings: self.version_file.read_version().unwrap_or_default(),
             is_outdated: self.freeze_file.has_cause(OUTDATED_CAUSE),
             legacy_freeze: self.compute_legacy_freeze(),
@@ -350,6 +370,7 @@ impl NodeHost for SignerHost {
             [listen, vector_nonce_generation, key, nonces, audit_log]
         );
         self.key_files.iter().for_each(FixedFile::warn_if_modified);
+        let stored_witnesses = self.former_witnesses.read_entries();
         Ok(Box::new(move |signer| {
             signer.raise_reserved_quota(get_reserved_quota(&self.initial, &enrollments))?;
             *self.config_digest.lock() = hash_permissions(&config);
@@ -357,7 +378,9 @@ impl NodeHost for SignerHost {
             signer.set_enrollments(enrollments, config.parents.len());
             self.apply_policy(signer, &config.policy);
             signer.set_witnesses(convert_witnesses(&config));
+            self.former_witnesses.reconfigure(stored_witnesses, &config);
             self.replication.reconfigure(signer, &config);
+            self.siblings.reconfigure(&config);
             signer.set_cordoned(Instant::now(), self.cordon.reconfigure(config.cordoned));
             Ok(())
         }))

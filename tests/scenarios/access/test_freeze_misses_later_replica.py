@@ -11,12 +11,11 @@ import time
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.deployment import Deployment
 from support.manual_replicas import add_replica, can_sign_in_treasury
 
 
-@known_issue
 @pytest.mark.parametrize("shares_reservations", [False, True])
 def test_freeze_misses_later_replica(shares_reservations):
     with Deployment() as deployment:

@@ -7,7 +7,7 @@ Its descriptor predates the second replica, whose own witness never hears of the
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.deployment import Deployment
 from support.manual_replicas import add_replica, can_sign_in_treasury
 
@@ -21,7 +21,6 @@ nestsig process start signer
 """
 
 
-@known_issue
 def test_freeze_misses_replica_after_restore():
     with Deployment() as deployment:
 

@@ -7,12 +7,11 @@ its own witness, so their only common peer is the parent, which is the revoked o
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.deployment import Deployment
 from support.manual_replicas import add_replica, can_sign_in_treasury
 
 
-@known_issue
 def test_revocation_misses_other_replica():
     with Deployment() as deployment:
         for heading in ("The ceremony", "Add a tree"):
