@@ -398,8 +398,13 @@ impl ParsedCall {
     ) -> CoordinatorRequest {
         let Self { call, timeout } = self;
         let is_funding_key = matches!(call, Call::GetFundingKey { .. });
+        let id_prefix =
+            matches!(call, Call::ListNonces { .. }).then(|| client.get_id_prefix().to_owned());
         let respond = Box::new(move |result, attempt_ids: &_| {
-            let response = convert_result(result);
+            let mut response = convert_result(result);
+            if let (Response::NoncePage(page), Some(prefix)) = (&mut response, id_prefix) {
+                page.nonce_ids.retain(|id| id.starts_with(&prefix));
+            }
             respond(
                 if is_funding_key { convert_funding_key(response) } else { response },
                 attempt_ids,
