@@ -65,8 +65,8 @@ impl Connection {
         session: Session,
         schema_mode: SchemaMode,
     ) -> Result<Self, ConnectError> {
-        let Session { client, mut stream, server, backend_process_id } = session;
-        let io_task = IoTask(tokio::spawn(async move {
+        let Session { client, mut stream, server, backend_process_id, guard } = session;
+        let read_messages = async move {
             while let Some(Ok(message)) = poll_fn(|context| stream.poll_message(context)).await {
                 // If the wait for a synchronous standby is cancelled, the server sends a warning
                 // and then reports success. Closing the connection here withholds that success.
@@ -81,7 +81,9 @@ impl Connection {
                     break;
                 }
             }
-        }));
+        };
+        let io_task =
+            IoTask(tokio::spawn(async move { _ = guard.run_future(read_messages).await }));
         apply_timeout(async {
             client.batch_execute(CONFIGURE_SESSION).await?;
             prepare_schema(&client, schema_mode).await?;

@@ -17,8 +17,10 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use nestsig_chain::{Heads, MAX_STREAM_COUNT};
+use nestsig_tls::SnapshotGuard;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
+use tokio_postgres::config::SslMode;
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::{Client, Config, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -88,6 +90,31 @@ pub(crate) struct Session {
     pub(crate) stream: tokio_postgres::Connection<Socket, TlsStream>,
     pub(crate) server: Arc<Server>,
     pub(crate) backend_process_id: i32,
+    pub(crate) guard: ConnectionGuard,
+}
+
+/// Ends a connection before a process that may have resumed from a snapshot repeats its TLS record nonces.
+#[derive(Clone, Copy)]
+pub(crate) struct ConnectionGuard {
+    /// `None` unless TLS is required, since the network can otherwise replace the connection anyway.
+    generation: Option<u64>,
+}
+
+impl ConnectionGuard {
+    fn new(address: &Config) -> Self {
+        let requires_tls = address.get_ssl_mode() == SslMode::Require;
+        Self { generation: requires_tls.then(|| SnapshotGuard::get_instance().check_generation()) }
+    }
+
+    /// Returns `None` once the connection that `future` drives must end.
+    pub(crate) async fn run_future<F: Future>(self, future: F) -> Option<F::Output> {
+        match self.generation {
+            Some(generation) => {
+                SnapshotGuard::get_instance().guard_connection(generation, future).await
+            }
+            None => Some(future.await),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -190,7 +217,7 @@ impl ServerSelector {
     ) -> Result<Session, ConnectError> {
         let (hosts, tls) = self.parameters.get_hosts();
         let (tls, is_accepted) = (&tls, &is_accepted);
-        let connect_address = |host_index, address: Config| async move {
+        let open_connection = move |host_index, address: Config, guard| async move {
             let (client, mut stream) = address.connect(tls.clone()).await?;
             let row = tokio::select! {
                 row = client.query_typed_one(SELECT_SERVER, &[]) => row?,
@@ -213,7 +240,12 @@ impl ServerSelector {
                 return Err(ConnectError::OtherServer);
             }
             let backend_process_id = row.try_get(4)?;
-            Ok(Session { client, stream, server: server.into(), backend_process_id })
+            Ok(Session { client, stream, server: server.into(), backend_process_id, guard })
+        };
+        let connect_address = move |host_index, address: Config| async move {
+            let guard = ConnectionGuard::new(&address);
+            let result = guard.run_future(open_connection(host_index, address, guard)).await;
+            result.unwrap_or_else(|| Err(ConnectError::Server("this process was paused".into())))
         };
         try_hosts(&hosts, first_host_index, connect_address).await
     }

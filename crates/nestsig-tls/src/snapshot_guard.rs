@@ -10,8 +10,11 @@
 //! A process that has another ID, or whose CPU time has restarted, has resumed from a snapshot. A signer then also
 //! erases all nonces and reseeds, and so does a witness with its chains.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{LazyLock, Mutex, PoisonError};
+use std::task::Poll;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nix::time::ClockId;
@@ -112,6 +115,25 @@ impl SnapshotGuard {
                 return generation;
             }
             let _ = receiver.changed().await;
+        }
+    }
+
+    /// Runs `future`, which owns a connection with a standard cipher suite that opened in `generation`. Returns
+    /// `None`, and polls it no more, once such connections have ended.
+    pub async fn guard_connection<F: Future>(
+        &self,
+        generation: u64,
+        future: F,
+    ) -> Option<F::Output> {
+        let (mut future, mut changes) = (pin!(future), self.subscribe_to_changes());
+        let has_ended = || self.has_ended(generation, false);
+        let poll_connection = poll_fn(|context| {
+            self.check_generation();
+            if has_ended() { Poll::Ready(None) } else { future.as_mut().poll(context).map(Some) }
+        });
+        tokio::select! {
+            output = poll_connection => output,
+            _ = changes.wait_for(|_| has_ended()) => None,
         }
     }
 
