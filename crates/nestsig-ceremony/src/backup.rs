@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use nestsig_config::{
     Address, FormatVersion, KeyProtection, SecretBytes, SignerConfig, decrypt_secret, files,
 };
+use nestsig_host::owner::OUTDATED_CAUSE;
 use nestsig_host::owner::OwnerRequest::{Cordon, Freeze};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -42,6 +43,9 @@ struct Backup {
     is_frozen: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_cordoned: bool,
+    /// The replica had stopped only itself, which must not become a freeze of its siblings.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_outdated: bool,
 }
 
 impl Backup {
@@ -149,6 +153,8 @@ impl NodeDirectory {
         let _lock = self.lock_directory()?;
         let config_path = self.join(file_names::CONFIG);
         let config = SignerConfig::load(&config_path)?;
+        let freeze_file = Freeze.get_marker(&config_path);
+        let is_outdated = freeze_file.has_cause(OUTDATED_CAUSE);
         Ok(Backup {
             version: FormatVersion,
             specification_version: Some(SPECIFICATION_VERSION.into()),
@@ -160,7 +166,8 @@ impl NodeDirectory {
             tls_certificate: files::read_text(&config.tls.certificate)?,
             tls_key: files::read_secret_text(&config.tls.key)?,
             secret_key: config.key.read_secret_key()?,
-            is_frozen: Freeze.get_marker(&config_path).is_set(),
+            is_frozen: freeze_file.is_set() && !is_outdated,
+            is_outdated,
             is_cordoned: Cordon.get_marker(&config_path).is_set(),
         })
     }
@@ -240,6 +247,9 @@ impl NodeDirectory {
                 if is_set {
                     request.get_marker(&config_path).record_request(request)?;
                 }
+            }
+            if backup.is_outdated {
+                Freeze.get_marker(&config_path).write_cause(OUTDATED_CAUSE)?;
             }
             if let Some(address) = &options.address {
                 let other_addresses = directory.publish_address(address, &options.lost_addresses)?;

@@ -10,7 +10,8 @@ use nestsig_host::settings::load_tls_files;
 use nestsig_tls::{Credentials, Side};
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::{
-    CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose,
+    CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, KeyUsagePurpose,
 };
 use x509_parser::extensions::GeneralName;
 use zeroize::Zeroizing;
@@ -109,9 +110,17 @@ impl NodeDirectory {
         verify_certificate(&load_tls_files(&peer_view)?, &peer_view, sides)?;
         let new_hosts = read_hosts(&candidate.certificate)?;
         let old_hosts = read_hosts(&installed.certificate).unwrap_or_default();
-        warnings.extend(old_hosts.iter().filter(|host| !new_hosts.contains(host)).map(|host| {
-            format!("the new certificate lacks the host {host}, so clients that use it will fail")
-        }));
+        for host in old_hosts.iter().filter(|host| !new_hosts.contains(host)) {
+            let message = format!(
+                "the new certificate lacks the host {host}, so clients that use it will fail"
+            );
+            ensure!(
+                !self.is_host_requested(host),
+                "{message}. Have it issued with `--host {host}`, or first run `certificate request` with \
+                 the remaining hosts"
+            );
+            warnings.push(message);
+        }
 
         let mut outputs =
             vec![(installed.certificate, encode_certificates(&candidate.certificate)?)];
@@ -137,6 +146,18 @@ impl NodeDirectory {
             replace_key(&files::resolve_file(&installed.key)?, &candidate.key)?;
         }
         Ok(InstallationReport { superseded_pin, warnings })
+    }
+
+    /// Returns whether the latest signing request names `host`.
+    fn is_host_requested(&self, host: &str) -> bool {
+        let read_names = || {
+            let text = files::read_text(&self.join(TLS_REQUEST))?;
+            let requested =
+                CertificateSigningRequestParams::from_pem(&text)?.params.subject_alt_names;
+            anyhow::Ok((requested, CertificateParams::new([host.to_owned()])?.subject_alt_names))
+        };
+        read_names()
+            .is_ok_and(|(requested, names)| names.iter().all(|name| requested.contains(name)))
     }
 
     /// Returns the path and text of a witness's descriptor with `pin`, if it has another one.

@@ -11,7 +11,7 @@ use serde::de::IgnoredAny;
 
 use crate::edit::{edit_toml, encode_item};
 use crate::file_kind::FileKind;
-use crate::file_names::{CLUSTER, CONFIG, DESCRIPTOR, REVOKED_KEYS};
+use crate::file_names::{CEREMONY_STATE, CLUSTER, CONFIG, DESCRIPTOR, REVOKED_KEYS};
 use crate::{NodeDirectory, defaults};
 
 pub(crate) struct TlsSettings {
@@ -163,7 +163,7 @@ impl NodeDirectory {
 fn may_have_tls_settings(path: &Path) -> bool {
     if path.ends_with(CONFIG) || path.ends_with(CLUSTER) {
         true
-    } else if !path.is_file() || path.ends_with(DESCRIPTOR) {
+    } else if !path.is_file() || path.ends_with(DESCRIPTOR) || path.ends_with(CEREMONY_STATE) {
         false
     } else if is_json(path) {
         files::read_text(path).ok().is_none_or(|text| text.contains("\"client_tls\""))

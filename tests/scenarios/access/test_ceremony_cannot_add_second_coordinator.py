@@ -5,11 +5,10 @@ init`, the way to convert an embedded store.
 With `--control` the first manifest already has two coordinators.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.ceremony import COORDINATOR_MEMBER, EXAMPLE_MANIFEST, THREE_MEMBERS, Ceremony
 
 
-@known_issue
 def test_ceremony_cannot_add_second_coordinator() -> None:
     members = THREE_MEMBERS.rsplit(", {", 1)[0] if IS_CONTROL else COORDINATOR_MEMBER
     with Ceremony() as ceremony:

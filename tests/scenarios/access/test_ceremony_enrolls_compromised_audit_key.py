@@ -6,7 +6,7 @@ With `--control` the coordinator is not replaced.
 
 import json
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, SECOND_TREE_MANIFEST, Ceremony
 
 HOST, COORDINATOR = "192.0.2.31", "hosts/192.0.2.31/coordinator.coordinator"
@@ -63,7 +63,6 @@ def replace_coordinator(ceremony):
     require(ceremony.wait_for_signature(), "the new coordinator does not sign")
 
 
-@known_issue
 def test_ceremony_enrolls_compromised_audit_key() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

@@ -6,7 +6,7 @@ With `--control` the CA is not changed.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, SECOND_TREE_MANIFEST, Ceremony
 
 
@@ -48,7 +48,6 @@ def change_authority(ceremony):
     install_authorities("new.crt")
 
 
-@known_issue
 def test_ceremony_installs_removed_ca() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

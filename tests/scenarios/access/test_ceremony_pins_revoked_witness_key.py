@@ -8,7 +8,7 @@ import tomllib
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, SECOND_TREE_MANIFEST, Ceremony, replace_once
 
 WITNESS_HOST, WITNESS = "192.0.2.23", "hosts/192.0.2.23/witness.witness-3"
@@ -54,7 +54,6 @@ def replace_stolen_key(ceremony):
     return stolen_pin
 
 
-@known_issue
 @pytest.mark.parametrize("change", ["new_signer", "moved_witness"])
 def test_ceremony_pins_revoked_witness_key(change: str) -> None:
     with Ceremony() as ceremony:

@@ -4,13 +4,12 @@ directory has moved, where docs/ceremony.md says to run it, if the new manifest 
 With `--control` the manifest adds the new replica, and keeps the old one.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.ceremony import ALICE_REPLICA, EXAMPLE_MANIFEST, Ceremony, replace_once
 
 NEW_REPLICA = ALICE_REPLICA.replace("192.0.2.11", "192.0.2.14")
 
 
-@known_issue
 def test_confirm_on_host_creates_signer_key() -> None:
     replicas = f"{ALICE_REPLICA}, {NEW_REPLICA}" if IS_CONTROL else NEW_REPLICA
     with Ceremony() as ceremony:

@@ -6,7 +6,7 @@ With `--control` the manifest is correct from the start, and the first steps are
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.ceremony import (
     COORDINATOR_MEMBER,
     EXAMPLE_MANIFEST,
@@ -16,7 +16,6 @@ from support.ceremony import (
 )
 
 
-@known_issue
 @pytest.mark.parametrize("member_count", [1, 3])
 def test_corrected_coordinator_host_gets_no_store(member_count: int) -> None:
     members = THREE_MEMBERS if member_count == 3 else COORDINATOR_MEMBER

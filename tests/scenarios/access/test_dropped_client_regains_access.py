@@ -6,7 +6,7 @@ With `--control` one change gives the name to the other owner.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony
 
 
@@ -14,7 +14,6 @@ def build_manifest(owner):
     return EXAMPLE_MANIFEST + f'desk = {{ owner = "{owner}", calls = ["get-key", "sign"] }}\n'
 
 
-@known_issue
 def test_dropped_client_regains_access() -> None:
     with Ceremony() as ceremony:
 

@@ -4,11 +4,10 @@ Here the owner has added a rule to `[policy]`, and the manifest changes its `kin
 With `--control` the owner adds no rule.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, replace_once
 
 
-@known_issue
 def test_merge_installs_invalid_config() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

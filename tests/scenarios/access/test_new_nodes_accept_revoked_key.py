@@ -4,7 +4,7 @@ out after the owners replace a member as docs/ceremony.md says, which creates a 
 With `--control` the manifest does not change.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, SECOND_TREE_MANIFEST, Ceremony
 from support.concurrency import wait_until
 from support.deployment import is_accepted
@@ -13,7 +13,6 @@ from support.identities import load_tls_context
 HOST, COORDINATOR = "192.0.2.31", "hosts/192.0.2.31/coordinator.coordinator"
 
 
-@known_issue
 def test_new_nodes_accept_revoked_key() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

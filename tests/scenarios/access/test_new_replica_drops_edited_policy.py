@@ -5,7 +5,7 @@ after the ceremony has moved it to a new host. The ceremony may instead refuse t
 With `--control` the change of the manifest adds a client, and moves no replica.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, replace_once
 from support.concurrency import wait_until
 
@@ -13,7 +13,6 @@ from support.concurrency import wait_until
 APPROVER_POLICY = 'kind = "approver"\nname = "bob-approver"\naddress = "127.0.0.1:7500"'
 
 
-@known_issue
 def test_new_replica_drops_edited_policy() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

@@ -4,11 +4,10 @@ a new host with other witnesses. The ceremony may instead refuse the change.
 With `--control` the new replica keeps the signer's witnesses, which freeze it.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import ALICE_REPLICA, EXAMPLE_MANIFEST, Ceremony, replace_once
 
 
-@known_issue
 def test_new_replica_lifts_freeze() -> None:
     witnesses = '"witness-1", "witness-2"' if IS_CONTROL else '"witness-3", "witness-4"'
     new_replica = f'{{ host = "192.0.2.14", witnesses = [{witnesses}] }}'

@@ -8,7 +8,7 @@ With `--control` the owners start production in empty directories.
 import re
 import shutil
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, NETWORK, Ceremony, CommandError
 
 
@@ -18,7 +18,6 @@ def review_tree_key(ceremony, manifest):
     return re.search(r"tree custody: key (\w+)", ceremony.reviews["alice"])[1]
 
 
-@known_issue
 def test_rehearsal_keys_become_production_keys() -> None:
     with Ceremony() as ceremony:
         rehearsal = "test_cluster = true\n" + EXAMPLE_MANIFEST.replace(NETWORK, "127.0.0")

@@ -6,11 +6,10 @@ With `--control` the manifest states the default name.
 
 import json
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, replace_once
 
 
-@known_issue
 def test_renamed_coordinator_signs_id_again() -> None:
     name = "coordinator" if IS_CONTROL else "coordinator-2"
     with Ceremony() as ceremony:

@@ -6,12 +6,11 @@ With `--control` they are run for a signer.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony
 from support.deployment import read_blocks
 
 
-@known_issue
 def test_renewal_drops_coordinator_host() -> None:
     host, name = ("192.0.2.11", "alice") if IS_CONTROL else ("192.0.2.31", "coordinator")
     with Ceremony() as ceremony:

@@ -6,7 +6,7 @@ With `--control` the new entry takes the position of the deleted one.
 """
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import ALICE_REPLICA, EXAMPLE_MANIFEST, Ceremony, Channels, CommandError
 from support.concurrency import wait_until
 
@@ -22,7 +22,6 @@ def build_manifest(hosts):
     return EXAMPLE_MANIFEST.replace(ALICE_REPLICA, ", ".join(replicas))
 
 
-@known_issue
 def test_reordered_replicas_lose_reservations() -> None:
     with Ceremony() as ceremony:
 

@@ -8,13 +8,12 @@ otherwise keeps signing under its wider policy. With `--control` nothing is kill
 import itertools
 import shutil
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, replace_once
 
 HOST, RENAME_CALLS = "192.0.2.11", "rename,renameat,renameat2"
 
 
-@known_issue
 def test_repeated_confirm_omits_reload() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

@@ -4,13 +4,12 @@ has been deleted since, the ceremony creates a directory for that host, or refus
 With `--control` the second move is to a third host.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, CommandError
 
 FIRST_HOST, SECOND_HOST = "192.0.2.11", "192.0.2.14"
 
 
-@known_issue
 def test_return_to_earlier_host_creates_no_directory() -> None:
     last_host = "192.0.2.15" if IS_CONTROL else FIRST_HOST
     with Ceremony() as ceremony:

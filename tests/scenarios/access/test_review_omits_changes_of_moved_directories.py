@@ -5,11 +5,10 @@ on the signer's host, although the directory has moved there as the manual says.
 With `--control` a copy of the signer's directory is at the workstation.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, replace_once
 
 
-@known_issue
 def test_review_omits_changes_of_moved_directories() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(

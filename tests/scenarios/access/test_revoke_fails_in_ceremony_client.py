@@ -5,11 +5,10 @@ command.
 With `--control` the ceremony's state file is removed from the directory first.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony
 
 
-@known_issue
 def test_revoke_fails_in_ceremony_client() -> None:
     with Ceremony() as ceremony:
         ceremony.create_keys(EXAMPLE_MANIFEST)

@@ -5,7 +5,7 @@ creates no key.
 With `--control` there is no first change.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, replace_once
 
 REPLICA = '{ host = "192.0.2.12", witnesses = ["witness-3", "witness-4"] }'
@@ -15,7 +15,6 @@ MANIFEST = replace_once(
 )
 
 
-@known_issue
 def test_second_change_fails_on_host() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(MANIFEST)

@@ -1,15 +1,17 @@
 //! The two public files that move between owners: requests to the CA's owner, and the bundle back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nestsig_config::{FormatVersion, HexBytes, Name, files};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::manifest::{Deployment, Instance};
+use super::current::{COPY_ADVICE, compute_certificate_pin};
+use super::manifest::{Deployment, Instance, Role, get_node_name};
 use crate::CertificateAuthority;
+use crate::file_names::CA_CERTIFICATE;
 
 pub(super) const BUNDLE_FILE: &str = "ceremony.bundle";
 const CA_DIRECTORY: &str = "ca";
@@ -25,6 +27,9 @@ pub(super) struct PublicKeys {
     pub(super) witness_pin: Option<HexBytes<32>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) audit_key: Option<HexBytes<32>>,
+    /// Whether the owner has put another audit key into an existing coordinator's directory.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_audit_key_replaced: bool,
 }
 
 /// The keys of each instance, by its path.
@@ -36,6 +41,9 @@ pub(super) type KeysByPath = BTreeMap<String, PublicKeys>;
 pub(super) struct Request {
     version: FormatVersion,
     pub(super) keys: KeysByPath,
+    /// The TLS keys that any of the owner's directories has revoked.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) revoked_keys: BTreeSet<HexBytes<32>>,
 }
 
 impl Request {
@@ -53,14 +61,62 @@ pub(super) struct Bundle {
     pub(super) ca_certificate: String,
     pub(super) keys: KeysByPath,
     pub(super) certificates: BTreeMap<String, String>,
+    /// The TLS keys that every instance refuses.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) revoked_keys: BTreeSet<HexBytes<32>>,
+}
+
+impl Bundle {
+    /// Fails if a signer would pin a key for which `is_revoked` holds.
+    pub(super) fn check_witness_pins(
+        &self,
+        is_revoked: impl Fn(&HexBytes<32>) -> bool,
+    ) -> Result<()> {
+        for (path, keys) in &self.keys {
+            ensure!(
+                !keys.witness_pin.as_ref().is_some_and(&is_revoked),
+                "{BUNDLE_FILE} has a revoked key for {path}; once that witness has a new key, {COPY_ADVICE}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the paths and certificates that `next` has dropped or replaced.
+    pub(super) fn list_retired_certificates<'a>(
+        &'a self,
+        next: &'a Self,
+    ) -> impl Iterator<Item = (&'a String, &'a String)> {
+        self.certificates.iter().filter(|(path, text)| next.certificates.get(*path) != Some(text))
+    }
+
+    /// Keeps the revocations of `previous`, and adds the retired keys that no handover needs. A former replica
+    /// serves until its successor does, and a former witness still gets its signers' freezes.
+    fn inherit_revocations(&mut self, previous: &Self) -> Result<()> {
+        let mut pins = previous.revoked_keys.clone();
+        for (path, certificate) in previous.list_retired_certificates(self) {
+            let name = get_node_name(path);
+            let has_successor = path.starts_with("hosts/")
+                && self.keys.keys().any(|other| get_node_name(other) == name);
+            if !has_successor && !name.starts_with(&format!("{}.", Role::Witness)) {
+                pins.insert(compute_certificate_pin(certificate)?);
+            }
+        }
+        // An instance may return to the manifest before anybody has confirmed its removal.
+        for (path, certificate) in &self.certificates {
+            if previous.certificates.get(path) != Some(certificate) {
+                pins.remove(&compute_certificate_pin(certificate)?);
+            }
+        }
+        self.revoked_keys.extend(pins);
+        Ok(())
+    }
 }
 
 /// The result of the CA owner's step.
 pub(super) enum Issuance {
     /// The files that are absent, or lack an instance of the manifest.
     MissingRequests(Vec<String>),
-    /// The bundle, and the instances whose earlier certificates it replaces.
-    Complete(Bundle, Vec<String>),
+    Complete(Bundle),
 }
 
 /// Collects the requests in `directory`, and issues the certificates that `previous` lacks. An owner
@@ -71,13 +127,13 @@ pub(super) fn issue_bundle(
     previous: Option<&Bundle>,
 ) -> Result<Issuance> {
     let (mut keys, mut missing_files) = (KeysByPath::new(), Vec::new());
+    let mut revoked_keys = BTreeSet::new();
     for owner in deployment.list_owners() {
         let file_name = Request::get_file_name(owner);
         let request: Request = read_json(&directory.join(&file_name))?.unwrap_or_default();
+        revoked_keys.extend(&request.revoked_keys);
         // Its other entries are ignored. They are instances that the manifest has dropped or given to another owner.
-        for Instance { path, .. } in
-            deployment.instances.iter().filter(|instance| instance.owner == *owner)
-        {
+        for Instance { path, .. } in deployment.list_own_instances(owner) {
             if let Some(entry) =
                 request.keys.get(path).or(previous.and_then(|bundle| bundle.keys.get(path)))
             {
@@ -92,7 +148,7 @@ pub(super) fn issue_bundle(
     }
     super::generate::Generator::new(deployment, &keys)?;
 
-    let (mut certificates, mut replaced_paths, mut authority) = (BTreeMap::new(), Vec::new(), None);
+    let (mut certificates, mut authority) = (BTreeMap::new(), None);
     for instance in &deployment.instances {
         let (path, request) = (&instance.path, &keys[&instance.path].signing_request);
         let earlier =
@@ -100,7 +156,6 @@ pub(super) fn issue_bundle(
         let certificate = match earlier {
             Some((entry, certificate)) if entry.signing_request == *request => certificate.clone(),
             _ => {
-                replaced_paths.extend(earlier.map(|_| path.clone()));
                 let authority = match &mut authority {
                     Some(authority) => authority,
                     slot => slot.insert(open_authority(directory, previous.is_none())?),
@@ -116,14 +171,18 @@ pub(super) fn issue_bundle(
         };
         certificates.insert(path.clone(), certificate);
     }
-    let ca_certificate = (authority.as_ref().map(CertificateAuthority::certificate_pem))
-        .or(previous.map(|bundle| &*bundle.ca_certificate))
-        .context("expected at least 1 instance")?
-        .to_owned();
-    let manifest_digest = deployment.manifest_digest;
-    let bundle =
-        Bundle { version: FormatVersion, manifest_digest, ca_certificate, keys, certificates };
-    Ok(Issuance::Complete(bundle, replaced_paths))
+    // The CA may have changed, and its key may be offline.
+    let ca_path = directory.join(CA_DIRECTORY).join(CA_CERTIFICATE);
+    let ca_certificate = match previous {
+        Some(bundle) if !ca_path.exists() => bundle.ca_certificate.clone(),
+        _ => files::read_text(&ca_path)?,
+    };
+    let (version, manifest_digest) = (FormatVersion, deployment.manifest_digest);
+    let mut bundle =
+        Bundle { version, manifest_digest, ca_certificate, keys, certificates, revoked_keys };
+    previous.map(|previous| bundle.inherit_revocations(previous)).transpose()?;
+    bundle.check_witness_pins(|pin| bundle.revoked_keys.contains(pin))?;
+    Ok(Issuance::Complete(bundle))
 }
 
 fn open_authority(directory: &Path, is_first_bundle: bool) -> Result<CertificateAuthority> {

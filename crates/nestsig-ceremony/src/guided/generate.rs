@@ -18,8 +18,10 @@ use serde_json::{Value, json};
 
 use super::compute_digest;
 use super::exchange::{KeysByPath, PublicKeys, encode_json};
+use super::installation::FieldsByFile;
 use super::keys::get_identity_path;
 use super::manifest::{Deployment, Instance, Role, Settings};
+use super::merge::parse_fields;
 use crate::descriptor::parse_key;
 use crate::file_names::{CLUSTER, CONFIG, DESCRIPTOR, ENROLLMENTS};
 use crate::{Descriptor, Invitation, WitnessDescriptor, defaults, verify_enrollments};
@@ -139,6 +141,11 @@ impl<'a> Generator<'a> {
             anyhow::Ok(outputs)
         };
         generate().with_context(|| format!("{} `{}`", instance.role, instance.name))
+    }
+
+    pub(super) fn generate_fields(&self, instance: &Instance) -> Result<FieldsByFile> {
+        let files = self.generate_files(instance)?.into_iter();
+        files.map(|(name, text)| Ok((name.into(), parse_fields(name, &text)?))).collect()
     }
 
     /// The topology limits the depth of this recursion.

@@ -1,13 +1,17 @@
 //! An owner's first step: a directory with new keys for each of its instances.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use nestsig_config::{KeyFile, KeyProtection, Name, SignerConfig, WitnessConfig, files};
 
-use super::exchange::{KeysByPath, PublicKeys, write_json};
+use super::current::{read_current_keys, read_revoked_keys};
+use super::exchange::{PublicKeys, Request, write_json};
+use super::history::{History, read_invitations};
+use super::inheritance::inherit_restrictions;
 use super::installation::State;
-use super::manifest::{Deployment, Instance, Role};
+use super::manifest::{Deployment, Instance, Role, get_node_name};
 use crate::NodeDirectory;
 use crate::file_names::{AUDIT_KEY, CEREMONY_STATE, CONFIG, REVOKED_KEYS, TLS_REQUEST};
 
@@ -19,45 +23,110 @@ pub(super) fn get_identity_path(name: &Name) -> String {
     format!("../{name}.identity.key")
 }
 
-/// Returns the keys of all of `owner`'s instances, and the number of those that it has created.
-/// `saved_keys` has those whose directories have moved to their hosts.
+/// Updates `request` from those of `owner`'s directories that are here, including the ones that the manifest
+/// has dropped. Returns the paths of those. Writes nothing.
+fn read_directories(
+    deployment: &Deployment,
+    root: &Path,
+    owner: &Name,
+    request: &mut Request,
+) -> Result<BTreeSet<String>> {
+    let mut present_paths = BTreeSet::from_iter(request.keys.keys().cloned());
+    present_paths.retain(|path| root.join(path).join(CEREMONY_STATE).exists());
+    present_paths
+        .extend(deployment.list_own_instances(owner).map(|instance| instance.path.clone()));
+    present_paths.retain(|path| root.join(path).exists());
+    for path in &present_paths {
+        let directory = NodeDirectory::new(root.join(path));
+        let Some(state) = State::read(directory.path())? else { continue };
+        state.check_origin(path, deployment)?;
+        request.keys.insert(path.clone(), read_current_keys(&directory, &state)?);
+        request.revoked_keys.extend(read_revoked_keys(&directory)?);
+    }
+    Ok(present_paths)
+}
+
+/// Creates the directories of `owner`'s new instances, adds their keys to `request`, and describes that.
+/// `request` keeps the instances that the manifest has dropped, so that no signer's key is ever created twice.
 pub(super) fn create_missing_keys(
     deployment: &Deployment,
     root: &Path,
     owner: &Name,
-    saved_keys: &KeysByPath,
-) -> Result<(KeysByPath, usize)> {
-    let (mut keys, mut new_instances) = (KeysByPath::new(), Vec::new());
-    for instance in deployment.instances.iter().filter(|instance| instance.owner == *owner) {
-        let state = State::read(&root.join(&instance.path))?;
-        match state.map(|state| state.keys).or_else(|| saved_keys.get(&instance.path).cloned()) {
-            Some(entry) => drop(keys.insert(instance.path.clone(), entry)),
-            None => new_instances.push(instance),
+    request: &mut Request,
+) -> Result<Vec<String>> {
+    let mut present_paths = read_directories(deployment, root, owner, request)?;
+    let History { dropped_keys, revoked_keys, .. } = History::read(root, owner)?;
+    request.revoked_keys.extend(revoked_keys);
+    let (keys, mut lines) = (&mut request.keys, Vec::new());
+    let new_instances =
+        Vec::from_iter(deployment.list_own_instances(owner).filter(|Instance { path, .. }| {
+            !present_paths.contains(path)
+                && keys.get(path).is_none_or(|entry| dropped_keys.get(path) == Some(entry))
+        }));
+    for instance @ Instance { path, role, .. } in &new_instances {
+        let is_replica = |other: &&String| get_node_name(other) == get_node_name(path);
+        let has_shared_key = matches!(role, Role::Signer | Role::Coordinator);
+        // A replica that the manifest still lists is the more likely to be current.
+        let source = (present_paths.iter().filter(is_replica))
+            .min_by_key(|other| !deployment.has_instance(other))
+            .filter(|_| has_shared_key);
+        let replicas = Vec::from_iter(keys.keys().filter(is_replica).map(String::as_str));
+        ensure!(
+            !has_shared_key || replicas.is_empty() || source.is_some(),
+            "{path}: a new replica needs the key of an existing one; put {} here for this command",
+            replicas.join(" or ")
+        );
+        lines.extend(source.map(|source| format!("Copied the key of {source} to {path}")));
+        let source = source.map(|source| NodeDirectory::new(root.join(source)));
+        let entry = create_directory(deployment, instance, root, source.as_ref());
+        keys.insert(path.clone(), entry.with_context(|| path.clone())?);
+        present_paths.insert(path.clone());
+    }
+    for Instance { path, .. } in
+        deployment.list_own_instances(owner).filter(|instance| instance.is_node())
+    {
+        let replicas =
+            present_paths.iter().filter(|other| get_node_name(other) == get_node_name(path));
+        inherit_restrictions(root, path, replicas).with_context(|| path.clone())?;
+    }
+    transfer_store_creation(deployment, root, &present_paths)?;
+    if !new_instances.is_empty() {
+        lines.push(format!("Created keys in new directories: {}", new_instances.len()));
+    }
+    Ok(lines)
+}
+
+/// Lets the first coordinator create the store, if the manifest has dropped the one that was about to.
+fn transfer_store_creation(
+    deployment: &Deployment,
+    root: &Path,
+    present_paths: &BTreeSet<String>,
+) -> Result<()> {
+    let read_new_state =
+        |path: &str| anyhow::Ok(State::read(&root.join(path))?.filter(|state| !state.has_files()));
+    let Some(first) = deployment.get_replicas(&deployment.manifest.coordinator.name).next() else {
+        return Ok(());
+    };
+    for path in present_paths.iter().filter(|path| !deployment.has_instance(path)) {
+        if get_node_name(path) == get_node_name(&first.path)
+            && let Some(dropped) = read_new_state(path)?.filter(|state| state.creates_store)
+            && let Some(successor) = read_new_state(&first.path)?
+            && read_invitations(root, deployment)?.is_empty()
+        {
+            for (path, mut state, creates_store) in
+                [(&first.path, successor, true), (path, dropped, false)]
+            {
+                state.creates_store = creates_store;
+                write_json(&root.join(path).join(CEREMONY_STATE), &state)?;
+            }
         }
     }
-    for instance in &new_instances {
-        // A replica that the manifest no longer lists also has the node's key.
-        let suffix = format!("/{}.{}", instance.role, instance.name);
-        let replicas = Vec::from_iter(
-            keys.iter().chain(saved_keys).filter(|(path, _)| path.ends_with(&suffix)),
-        );
-        let source = replicas.iter().map(|(path, _)| root.join(path)).find(|path| path.exists());
-        ensure!(
-            !matches!(instance.role, Role::Signer | Role::Coordinator)
-                || replicas.is_empty()
-                || source.is_some(),
-            "{}: a new replica needs the key of an existing one; put {} here for this command",
-            instance.path,
-            replicas[0].0
-        );
-        let entry = create_directory(instance, root, source.map(NodeDirectory::new).as_ref());
-        keys.insert(instance.path.clone(), entry.with_context(|| instance.path.clone())?);
-    }
-    Ok((keys, new_instances.len()))
+    Ok(())
 }
 
 /// `source` is another replica of the same node.
 fn create_directory(
+    deployment: &Deployment,
     instance: &Instance,
     root: &Path,
     source: Option<&NodeDirectory>,
@@ -78,14 +147,20 @@ fn create_directory(
             }
             Role::Coordinator => {
                 create_audit_key(directory, source)?;
-                keys.audit_key = Some(directory.read_audit_public_key()?);
+                // A replica of a coordinator whose audit key was replaced shows that too.
+                let source_state = source.map(|source| State::read(source.path())).transpose()?;
+                let first_key = source_state.flatten().and_then(|state| state.keys.audit_key);
+                keys.audit_key = first_key.or(Some(directory.read_audit_public_key()?));
             }
             Role::Service => files::create_public_file(&directory.join(REVOKED_KEYS), "")?,
             Role::Group | Role::Client => {}
         }
-        let creates_store = instance.role == Role::Coordinator && source.is_none();
-        write_json(&directory.join(CEREMONY_STATE), &State::new(keys.clone(), creates_store))?;
-        Ok(keys)
+        let creates_store = instance.role == Role::Coordinator
+            && source.is_none()
+            && read_invitations(root, deployment)?.is_empty();
+        let state = State::new(keys, creates_store, deployment.manifest.test_cluster);
+        write_json(&directory.join(CEREMONY_STATE), &state)?;
+        read_current_keys(directory, &state)
     })
 }
 

@@ -179,6 +179,11 @@ impl Instance {
     }
 }
 
+/// Returns the last part of an [`Instance::path`], which all replicas of a node share.
+pub(super) fn get_node_name(path: &str) -> &str {
+    path.rsplit_once('/').map_or(path, |(_, name)| name)
+}
+
 /// A manifest whose names, hosts and trees are valid.
 pub(super) struct Deployment {
     pub(super) manifest: Manifest,
@@ -211,6 +216,17 @@ impl Deployment {
 
     pub(super) fn get_replicas<'a>(&'a self, name: &'a Name) -> impl Iterator<Item = &'a Instance> {
         self.instances.iter().filter(move |instance| instance.name == *name)
+    }
+
+    pub(super) fn list_own_instances<'a>(
+        &'a self,
+        owner: &'a Name,
+    ) -> impl Iterator<Item = &'a Instance> {
+        self.instances.iter().filter(move |instance| instance.owner == *owner)
+    }
+
+    pub(super) fn has_instance(&self, path: &str) -> bool {
+        self.instances.iter().any(|instance| instance.path == path)
     }
 
     pub(super) fn get_witness(&self, name: &Name) -> Result<&Instance> {

@@ -3,11 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use nestsig_config::{Enrollment, encode_enrollments};
 use serde_json::Value;
 use toml_edit::DocumentMut;
 
+use super::current::COPY_ADVICE;
 use super::exchange::encode_json;
 use crate::edit::encode_item;
 use crate::file_names::{CLUSTER, CONFIG, DESCRIPTOR, ENROLLMENTS};
@@ -19,6 +20,11 @@ pub(super) struct Change {
 }
 
 impl Change {
+    pub(super) fn describe(&self, file_name: &str) -> String {
+        let action = if self.value.is_null() { "remove" } else { "set" };
+        format!("{file_name}: {action} {}", self.path.join("."))
+    }
+
     /// Returns whether SIGHUP is known to apply this change of a node's configuration.
     pub(super) fn is_reloadable(&self) -> bool {
         matches!(
@@ -55,6 +61,9 @@ pub(super) fn list_changes(
     current: &Value,
     new: &Value,
 ) -> Result<Vec<Change>> {
+    if file_name == ENROLLMENTS {
+        check_audit_keys(base, current, new)?;
+    }
     let (mut changes, mut pending) = (Vec::new(), vec![(Vec::new(), base, current, new)]);
     while let Some((path, base, current, new)) = pending.pop() {
         if base == new || current == new {
@@ -77,7 +86,7 @@ pub(super) fn list_changes(
         {
             bail!("the manifest changes `{field}`, but {advice}");
         }
-        if current != base {
+        if current != base && !has_only_generated_entries(base, current, new) {
             bail!(
                 "`{field}` was edited, and the manifest changes it too; set it to {base} or to {new}"
             );
@@ -87,6 +96,37 @@ pub(super) fn list_changes(
     Ok(changes)
 }
 
+/// Returns whether `current` is the list `base`, with some entries replaced by those of the same name in `new`.
+fn has_only_generated_entries(base: &Value, current: &Value, new: &Value) -> bool {
+    let (Value::Array(base), Value::Array(current), Value::Array(new)) = (base, current, new)
+    else {
+        return false;
+    };
+    base.len() == current.len()
+        && base.iter().zip(current).all(|(old, entry)| {
+            let has_same_name = entry["name"].is_string() && entry["name"] == old["name"];
+            entry == old || (has_same_name && new.contains(entry))
+        })
+}
+
+/// Fails if `new` still has an audit key that the owner has replaced by the coordinator's next one.
+fn check_audit_keys(base: &Value, current: &Value, new: &Value) -> Result<()> {
+    const FIELD: &str = "audit_public_key";
+    for (tree, entry) in current.as_object().into_iter().flatten() {
+        // Below the top level, the key may be a group's own.
+        let is_from_coordinator =
+            entry["key_path"][1].is_null() && entry["has_own_audit_key"].is_null();
+        let replaced_key = Some(&base[tree][FIELD]).filter(|key| **key != entry[FIELD]);
+        let mut new_entries = new.as_object().into_iter().flatten();
+        ensure!(
+            !is_from_coordinator || new_entries.all(|(_, new)| Some(&new[FIELD]) != replaced_key),
+            "tree `{tree}` was enrolled with a new audit key, but the bundle has the former one. For the \
+             coordinator, {COPY_ADVICE}"
+        );
+    }
+    Ok(())
+}
+
 fn explain_fixed_field(file_name: &str, path: &[String]) -> Option<&'static str> {
     match (file_name, &Vec::from_iter(path.iter().map(String::as_str))[..]) {
         (DESCRIPTOR, ["key"])
@@ -94,26 +134,37 @@ fn explain_fixed_field(file_name: &str, path: &[String]) -> Option<&'static str>
         | (CONFIG | CLUSTER, ["trees", _]) => {
             Some("other members mean another key: add the changed groups and trees under new names")
         }
-        (CONFIG, ["store", "kind" | "member_id"]) => {
-            Some("a store keeps its kind and its members' IDs")
-        }
+        (CONFIG, ["store", "kind"]) => Some(
+            "only `nestsig store init` converts a store: stop the coordinator, give it the replicated \
+             [store] of the manifest's members, run that command, and repeat this one",
+        ),
+        (CONFIG, ["store", "member_id"]) => Some("a store keeps its members' IDs"),
+        (CONFIG, ["replication", "index"]) => Some(
+            "that loses the shared reservations: keep each replica at its position in `replicas`, and \
+             put a new one at the position of the one that it replaces",
+        ),
         _ => None,
     }
+}
+
+pub(super) fn apply_to_fields(fields: &mut Value, changes: &[Change]) -> Result<()> {
+    for Change { path, value } in changes {
+        let (field, parents) = path.split_last().context("expected a table")?;
+        let table = parents.iter().fold(&mut *fields, |table, parent| &mut table[parent]);
+        let table = table.as_object_mut().context("expected a table")?;
+        match value {
+            Value::Null => table.remove(field),
+            value => table.insert(field.clone(), value.clone()),
+        };
+    }
+    Ok(())
 }
 
 /// Returns `text` with `changes`. A TOML file keeps its comments.
 pub(super) fn apply_changes(file_name: &str, text: &str, changes: &[Change]) -> Result<String> {
     if matches!(file_name, CLUSTER | ENROLLMENTS) {
         let mut fields = parse_fields(file_name, text)?;
-        for Change { path, value } in changes {
-            let (field, parents) = path.split_last().context("expected a table")?;
-            let table = parents.iter().fold(&mut fields, |table, parent| &mut table[parent]);
-            let table = table.as_object_mut().context("expected a table")?;
-            match value {
-                Value::Null => table.remove(field),
-                value => table.insert(field.clone(), value.clone()),
-            };
-        }
+        apply_to_fields(&mut fields, changes)?;
         if file_name == CLUSTER {
             return encode_json(&fields);
         }
@@ -171,6 +222,19 @@ mod tests {
             parse_fields(CONFIG, &expected).unwrap()
         );
         assert_eq!(merge_texts(base, &merged, new).unwrap(), merged);
+    }
+
+    #[test]
+    fn list_entry_that_already_has_its_new_value_is_no_conflict() {
+        let format_pins = |first: u8, second: u8| {
+            format!(
+                "witnesses = [{{ name = 'a', pin = {first} }}, {{ name = 'b', pin = {second} }}]"
+            )
+        };
+        let (base, new) = (format_pins(1, 1), format_pins(2, 2));
+        let merged = merge_texts(&base, &format_pins(2, 1), &new).unwrap();
+        assert_eq!(parse_fields(CONFIG, &merged).unwrap(), parse_fields(CONFIG, &new).unwrap());
+        merge_texts(&base, &format_pins(3, 1), &new).unwrap_err();
     }
 
     #[test]

@@ -25,13 +25,16 @@ pub(super) fn describe_deployment(
             invitation.compute_tree_key()?.key()
         ));
     }
+    if let Some(invitation) = generator.invitations.first() {
+        lines.push(format!("audit key: {}", invitation.audit_public_key));
+    }
     if manifest.test_cluster {
         lines.push(
             "test_cluster: witnesses may share a host with their nodes. Never use this with funds."
                 .into(),
         );
     }
-    let own_instances = deployment.instances.iter().filter(|instance| instance.owner == *owner);
+    let own_instances = deployment.list_own_instances(owner);
     for instance in own_instances.filter(|instance| instance.replica_index == 0) {
         let (name, mut details) = (&instance.name, Vec::new());
         details.extend(

@@ -107,6 +107,9 @@ fn rotation_keeps_hosts_owner_and_mode_and_warns_about_expiry() {
         nestsig certificate request --dir top --new-key
         openssl req -in top/tls.csr -noout -text | grep -q 'DNS:h, IP Address:0:0:0:0:0:0:0:1'
         nestsig ca issue --dir ca --name top --request top/tls.csr --output 2.crt --host h --validity-days 20
+        if nestsig certificate install --dir top --certificate 2.crt 2> error; then exit 1; fi
+        grep -q 'issued with `--host ::1`' error
+        nestsig certificate request --dir top --host h
         nestsig certificate install --dir top --certificate 2.crt 2>&1
         nestsig config check top/config.toml 2>&1";
     let workspace = prepare_workspace();

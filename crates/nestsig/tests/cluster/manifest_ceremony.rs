@@ -3,10 +3,11 @@
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
 
+use nestsig_ceremony::NodeDirectory;
 use nestsig_client::{
     Client, ClientOptions, ClusterFile, CounterpartySignRequest, NonceState, Taproot,
 };
-use nestsig_config::{SignerConfig, files};
+use nestsig_config::{SignerConfig, files, read_enrollments};
 use nestsig_harness::{fetch_text, wait_until};
 use nestsig_musig::SecretKey;
 use serde_json::Value;
@@ -375,6 +376,8 @@ fn directory_moves_to_another_owner_and_behind_a_link() {
 fn change_of_a_key_or_of_an_edited_field_is_refused() {
     let mut ceremony = Ceremony::new(get_block("toml", 0));
     ceremony.run_steps(0..4);
+    // Otherwise the CA's owner refuses first, and issues no bundle.
+    ceremony.run_script("operator", "rm -r hosts clients *.invitation *.installed");
     let original = ceremony.manifest.clone();
     let config_path =
         format!("alice/{}/config.toml", ceremony.get_directory("alice", "signer.alice"));
@@ -400,6 +403,8 @@ fn tree_keeps_its_key_after_the_directories_have_moved() {
     let mut ceremony = Ceremony::new(get_block("toml", 0));
     ceremony.run_steps(0..4);
     ceremony.run_script("alice", "mv hosts ../moved");
+    // Otherwise the CA's owner refuses first, and issues no bundle.
+    ceremony.run_script("operator", "rm -r hosts clients *.invitation *.installed");
     let invitation = ceremony.workspace.read_file("alice/custody.invitation");
     let assert_refused = |ceremony: &Ceremony| {
         let script = "cp ../public/ceremony.toml ../public/*.request .
@@ -485,5 +490,64 @@ fn invalid_manifest_creates_no_key() {
         .unwrap();
         ceremony.assert_refused("stranger", "", expected);
         assert_eq!(ceremony.run_script("stranger", "ls"), "ceremony.toml\n");
+    }
+}
+
+#[test]
+fn new_operator_gets_no_second_store() {
+    let mut ceremony = Ceremony::new(get_block("toml", 0));
+    ceremony.run_steps(0..4);
+    let member = "owner = \"operator\"\nmembers = [{ id = 0, host = \"coordinator";
+    let new_member = member.replace("operator", "successor").replace("coordinator", "successor");
+    ceremony.edit_manifest(member, &new_member);
+    ceremony.run_script("successor", get_block("sh", 0));
+    let bundle = ceremony.workspace.read_file("operator/ceremony.bundle");
+    ceremony.run_script("operator", "cp ../public/ceremony.toml ../public/*.request .");
+    ceremony.assert_refused("operator", "", "custody.invitation has the audit key");
+    assert_eq!(ceremony.workspace.read_file("operator/ceremony.bundle"), bundle);
+
+    ceremony.run_script("operator", &format!("rm *.invitation\n{}", get_block("sh", 1)));
+    ceremony.run_script("alice", "cp ../public/ceremony.toml ../public/ceremony.bundle .");
+    ceremony.assert_refused("alice", "", "custody.invitation has the audit key");
+}
+
+#[test]
+fn rebuilt_coordinator_and_rotated_witness_follow_the_manifest() {
+    let mut ceremony = Ceremony::new(get_block("toml", 0));
+    ceremony.run_steps(0..4);
+    let witness = ceremony.get_directory("w3", "witness.witness-3");
+    let coordinator = ceremony.get_directory("coordinator", "coordinator.coordinator");
+    let read_pin = format!("sed -n 's/^pin = //p' {witness}/descriptor.toml | tr -d '\"\\n'");
+    let stolen_pin = ceremony.run_script("bob", &read_pin);
+    let script = format!(
+        "nestsig certificate request --dir {witness} --new-key
+        nestsig ca issue --dir ../operator/ca --name witness-3 --request {witness}/tls.csr --output new.crt
+        nestsig certificate install --dir {witness} --certificate new.crt
+        nestsig certificate revoke --dir {witness} --pin {stolen_pin}"
+    );
+    ceremony.run_script("bob", &script);
+    let script = format!("nestsig audit create --dir auditor; cp auditor/audit.key {coordinator}/");
+    ceremony.run_script("operator", &script);
+    let audit_key =
+        NodeDirectory::new(ceremony.workspace.join("operator/auditor")).read_audit_public_key();
+
+    // The coordinator also moves to a clean host.
+    ceremony.add_member();
+    ceremony.edit_manifest("coordinator.example.com", "clean.example.com");
+    let output = ceremony.run_steps(0..4);
+    assert!(
+        output.contains("has no record store") && !output.contains("Created the store"),
+        "{output}"
+    );
+    let (pin, audit_key) = (ceremony.run_script("bob", &read_pin), audit_key.unwrap());
+    for name in ["bob", "dave"] {
+        let directory = ceremony.get_directory(name, &format!("signer.{name}"));
+        let config =
+            SignerConfig::load(&ceremony.workspace.join(&format!("bob/{directory}/config.toml")));
+        let SignerConfig { witnesses, tls, enrollments, .. } = config.unwrap();
+        assert_eq!(witnesses[0].pin.to_string(), pin);
+        assert_eq!(tls.revoked_keys, [stolen_pin.parse().unwrap()]);
+        let enrollments = read_enrollments(&enrollments).unwrap();
+        assert!(enrollments.iter().all(|entry| entry.audit_public_key == audit_key));
     }
 }
