@@ -8,6 +8,8 @@ A healthy sibling with a common witness is then frozen too, and 16 of 16 session
 **Cause** The file `frozen` marks both states, and only its content tells them apart. `collect_backup` in `nestsig-ceremony/src/backup.rs` keeps only whether the file exists, and
 `unpack_backup` writes it with the cause of an owner's freeze. `init replica --from` uses the same two functions.
 
-**Fix** **Open.** Keep the cause in the backup, and restore an outdated replica as outdated. It must stay stopped, since its new identity hides the older settings from its witnesses.
+**Fix** The backup keeps the cause, and an outdated replica is restored as outdated. It must stay stopped, since its new identity hides the older settings from its witnesses.
 
-**Tests** The scenario backup_of_outdated_replica_freezes_sibling is expected to fail.
+**Cost** Such a backup has a field that ceed05a4 rejects.
+
+**Tests** The scenario `backup_of_outdated_replica_freezes_sibling`.

@@ -8,7 +8,7 @@ is current.
 
 import tomllib
 
-from support.assertions import check_promise, known_issue, require
+from support.assertions import check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
@@ -29,7 +29,6 @@ def add_parent(replica):
     require(reload_process(replica), "the reload with another parent failed")
 
 
-@known_issue
 def test_backup_of_outdated_replica_freezes_sibling():
     with create_two_signer_cluster("--signer-replicas", 2) as cluster:
         replica, sibling = cluster.find_processes("signer", "a")
