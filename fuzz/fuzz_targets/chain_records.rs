@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
-use nestsig_chain::{Advance, Reply, Settings, WitnessState};
+use nestsig_chain::{Advance, RecoveryReply, RecoveryRequest, Reply, Settings, WitnessState};
 use nestsig_wire::{Record, decode_frame, encode_frame};
 
 /// Decoding drops duplicate entries and trailing empty streams, so only the second encoding must repeat.
@@ -20,6 +20,8 @@ fn check_round_trip<R: Record>(frame: &[u8]) {
 fuzz_target!(|frame: &[u8]| {
     check_round_trip::<Advance>(frame);
     check_round_trip::<Reply>(frame);
+    check_round_trip::<RecoveryRequest>(frame);
+    check_round_trip::<RecoveryReply>(frame);
     check_round_trip::<WitnessState>(frame);
     check_round_trip::<Settings>(frame);
 });

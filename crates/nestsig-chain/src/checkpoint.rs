@@ -141,6 +141,13 @@ pub struct Position {
     commit_count: u64,
 }
 
+impl Position {
+    /// Returns the branch of its checkpoint.
+    pub fn get_branch(self) -> u64 {
+        self.branch
+    }
+}
+
 impl Record for Position {
     fn encode(&self, buffer: &mut BytesMut) {
         buffer.put_u64(self.branch);

@@ -67,7 +67,8 @@ pub struct Reply {
     pub origin: Fingerprint,
     /// Whether the witness remembers a request whose confirmed checkpoint was `origin`.
     pub is_origin_confirmed: bool,
-    /// The witness's last checkpoint on the branch before that of `checkpoint`.
+    /// The witness's last checkpoint on an earlier branch than that of `checkpoint`. It knows of no answer on
+    /// a branch between the two.
     pub replaced: Checkpoint,
     /// The list of `checkpoint`, or a later one that an unfinished recovery has missed.
     pub witnesses: WitnessList,

@@ -6,13 +6,16 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use nestsig_wire::machine::{Action, Event, LinkId, Metric, StateMachine};
-use nestsig_wire::{Record, decode_frame};
+use nestsig_wire::{Record, decode_frame, encode_frame};
 
-use crate::{Advance, Reply, WitnessState};
+use crate::recovery_messages::RECOVERY_REQUEST_TAG;
+use crate::{Advance, RecoveryRequest, WitnessState};
 
 /// Above the number of requests that a coordinator has in flight.
 const MAX_PENDING_REPLY_COUNT: usize = 256;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A store counts as in use for this long after an accepted proposal. An idle coordinator sends one each second.
+pub const IN_USE_DURATION: Duration = Duration::from_secs(3);
 
 /// An encoded [`WitnessState`] that must atomically and durably replace the previous one. The driver
 /// then calls [`StoreWitness::finish_save`]. Only one save is in progress at a time.
@@ -20,8 +23,19 @@ pub struct SaveState(pub Bytes);
 
 struct InboundLink {
     peer_name: Arc<str>,
-    /// Each with the change count of the state that it reports.
-    pending_replies: VecDeque<(u64, Reply)>,
+    /// Encoded, and each with the change count of the state that it reports.
+    pending_replies: VecDeque<(u64, Bytes)>,
+    /// The store name and the time of its last accepted proposal.
+    last_proposal: Option<(Arc<str>, Instant)>,
+}
+
+impl InboundLink {
+    fn check_capacity(&self) -> Result<(), String> {
+        if self.pending_replies.len() >= MAX_PENDING_REPLY_COUNT {
+            return Err(format!("over {MAX_PENDING_REPLY_COUNT} requests await a sync"));
+        }
+        Ok(())
+    }
 }
 
 enum Save {
@@ -69,15 +83,43 @@ impl StoreWitness {
         };
     }
 
-    fn handle_frame(&mut self, link_id: LinkId, frame: Bytes) -> Result<(), String> {
+    /// All requests of a frame have one type.
+    fn handle_frame(&mut self, now: Instant, link_id: LinkId, frame: Bytes) -> Result<(), String> {
+        if frame.first() == Some(&RECOVERY_REQUEST_TAG) {
+            return self.handle_recovery_frame(now, link_id, frame);
+        }
         let Some(link) = self.links.get_mut(&link_id) else { return Ok(()) };
         for request in decode_frame::<Advance>(frame) {
-            if link.pending_replies.len() >= MAX_PENDING_REPLY_COUNT {
-                return Err(format!("over {MAX_PENDING_REPLY_COUNT} requests await a sync"));
-            }
+            link.check_capacity()?;
             let request = request.map_err(|error| error.to_string())?;
             let reply = self.state.advance(&link.peer_name, &request)?;
-            link.pending_replies.push_back((self.state.get_change_count(), reply));
+            if reply.has_proposal {
+                link.last_proposal = Some((request.store_name, now));
+            }
+            link.pending_replies.push_back((self.state.get_change_count(), encode_frame([reply])));
+        }
+        Ok(())
+    }
+
+    fn handle_recovery_frame(
+        &mut self,
+        now: Instant,
+        link_id: LinkId,
+        frame: Bytes,
+    ) -> Result<(), String> {
+        for request in decode_frame::<RecoveryRequest>(frame) {
+            let request = request.map_err(|error| error.to_string())?;
+            let Some(InboundLink { peer_name, .. }) = self.links.get(&link_id) else { break };
+            let is_in_use = self.links.values().any(|other| {
+                other.peer_name == *peer_name
+                    && other.last_proposal.as_ref().is_some_and(|(store_name, accepted_at)| {
+                        *store_name == request.store_name && now < *accepted_at + IN_USE_DURATION
+                    })
+            });
+            let Some(link) = self.links.get_mut(&link_id) else { break };
+            link.check_capacity()?;
+            let reply = self.state.record_prefixes(&link.peer_name, &request, is_in_use)?;
+            link.pending_replies.push_back((self.state.get_change_count(), encode_frame([reply])));
         }
         Ok(())
     }
@@ -86,14 +128,20 @@ impl StoreWitness {
 impl StateMachine for StoreWitness {
     type Effect = SaveState;
 
-    fn handle_event(&mut self, _: Instant, event: Event) {
+    fn handle_event(&mut self, now: Instant, event: Event) {
         match event {
             Event::InboundOpened { link, peer_name } => {
-                self.links
-                    .insert(link, InboundLink { peer_name, pending_replies: VecDeque::new() });
+                self.links.insert(
+                    link,
+                    InboundLink {
+                        peer_name,
+                        pending_replies: VecDeque::new(),
+                        last_proposal: None,
+                    },
+                );
             }
             Event::InboundFrame { link, frame } => {
-                if let Err(reason) = self.handle_frame(link, frame) {
+                if let Err(reason) = self.handle_frame(now, link, frame) {
                     self.links.remove(&link);
                     self.rejected_links.push((link, reason));
                 }
@@ -113,7 +161,7 @@ impl StateMachine for StoreWitness {
             let is_saved = |(count, _): &mut (u64, _)| Some(*count) <= self.saved_change_count;
             let mut frame = BytesMut::new();
             while let Some((_, reply)) = link.pending_replies.pop_front_if(is_saved) {
-                reply.encode(&mut frame);
+                frame.extend_from_slice(&reply);
             }
             if !frame.is_empty() {
                 actions.push(Action::SendInbound { link: link_id, frame: frame.freeze() });

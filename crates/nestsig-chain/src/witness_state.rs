@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
-use nestsig_wire::{DecodeError, Reader, Record, put_bytes};
+use nestsig_wire::{DecodeError, Reader, Record, encode_frame, put_bytes};
 
-use crate::messages::{read_tag, read_text};
+use crate::messages::read_text;
 use crate::{
-    Advance, Chain, Checkpoint, Fingerprint, Heads, Position, Proposal, Reply, WitnessId,
-    WitnessList,
+    Advance, Chain, Checkpoint, Fingerprint, Heads, IdPrefixes, Position, Proposal, RecoveryReply,
+    RecoveryRequest, Reply, WitnessId, WitnessList,
 };
 
 /// The most stores of one witness. Each save writes all of them.
@@ -19,7 +19,11 @@ const RECENT_LINK_COUNT: u64 = 4096;
 /// An entry remembers this many confirmed checkpoints, and saves the latest few of them.
 const MAX_FINGERPRINT_COUNT: usize = 65_536;
 const SAVED_FINGERPRINT_COUNT: usize = 64;
-const FORMAT_VERSION: u8 = 2;
+/// The limit of one store's encoded ID prefixes, which admits 40 of the longest. A saved state has a fixed size.
+const MAX_PREFIX_BYTES: usize = 3072;
+const FORMAT_VERSION: u8 = 3;
+/// The version without ID prefixes. A state that has none keeps it, so that release ceed05a4 can read it.
+const PREFIXLESS_FORMAT_VERSION: u8 = 2;
 
 /// A witness's identity and its entries. The encoding is what it saves.
 #[derive(Clone, Debug)]
@@ -34,6 +38,7 @@ pub struct WitnessState {
 struct Entry {
     checkpoint: Checkpoint,
     replaced: Checkpoint,
+    id_prefixes: IdPrefixes,
     latest_id_time_ms: u64,
     latest_answer: Position,
     /// The latest confirmed checkpoints, oldest first. They tell an older copy from a fork. A missing one
@@ -57,6 +62,7 @@ impl Entry {
         let mut has_list_changed = false;
         let confirmed = &request.confirmed;
         self.record_confirmed(confirmed);
+        self.latest_answer = self.latest_answer.max(request.latest_answer);
         // A lagging, restored or outvoted witness catches up here.
         if confirmed.supersedes(&self.checkpoint) && *confirmed != self.checkpoint {
             self.replace_chain(confirmed.branch, Chain::from(&confirmed.heads));
@@ -71,7 +77,6 @@ impl Entry {
             }
         }
         self.latest_id_time_ms = self.latest_id_time_ms.max(request.latest_id_time_ms);
-        self.latest_answer = self.latest_answer.max(request.latest_answer);
         has_list_changed
             || self.checkpoint != previous.0
             || (self.latest_id_time_ms, self.latest_answer) != previous.1
@@ -103,7 +108,10 @@ impl Entry {
         let checkpoint = Checkpoint { branch, heads: chain.get_heads() };
         (self.recent_links, self.pruning_mark) = (chain, checkpoint.heads.clone());
         let previous = std::mem::replace(&mut self.checkpoint, checkpoint);
-        if previous.branch != branch {
+        // A recovery that is repeated before any answer must find the evidence that its first run had.
+        let covers_all_answers =
+            !self.replaced.heads.is_empty() && self.latest_answer <= self.replaced.get_position();
+        if previous.branch != branch && !covers_all_answers {
             self.replaced = previous;
         }
     }
@@ -149,25 +157,62 @@ impl WitnessState {
         peer_name: &Arc<str>,
         request: &Advance,
     ) -> Result<Reply, String> {
-        let key = (peer_name.clone(), request.store_name.clone());
+        let witness_id = self.witness_id;
+        self.update_entry((peer_name.clone(), request.store_name.clone()), |entry| {
+            let has_changed = entry.advance(request);
+            let reply = Reply {
+                challenge: request.challenge,
+                witness_id,
+                checkpoint: entry.checkpoint.clone(),
+                has_proposal: request
+                    .proposal
+                    .as_ref()
+                    .is_some_and(|other| entry.has_proposal(other)),
+                latest_id_time_ms: entry.latest_id_time_ms,
+                latest_answer: entry.latest_answer,
+                origin: request.origin,
+                is_origin_confirmed: request.origin != Fingerprint::default()
+                    && entry.confirmed_fingerprints.contains(&request.origin),
+                replaced: entry.replaced.clone(),
+                witnesses: entry.witnesses.clone(),
+            };
+            Ok((reply, has_changed))
+        })
+    }
+
+    /// Like [`Self::advance`], for the request of a recovery. The reply repeats `is_in_use`.
+    pub(crate) fn record_prefixes(
+        &mut self,
+        peer_name: &Arc<str>,
+        request: &RecoveryRequest,
+        is_in_use: bool,
+    ) -> Result<RecoveryReply, String> {
+        let witness_id = self.witness_id;
+        self.update_entry((peer_name.clone(), request.store_name.clone()), |entry| {
+            let mut id_prefixes = entry.id_prefixes.clone();
+            id_prefixes.merge_prefixes(&request.id_prefixes);
+            if encode_frame([id_prefixes.clone()]).len() > MAX_PREFIX_BYTES {
+                return Err(format!("a store's ID prefixes exceed {MAX_PREFIX_BYTES} bytes"));
+            }
+            let has_changed = id_prefixes != entry.id_prefixes;
+            entry.id_prefixes = id_prefixes.clone();
+            let (branch, answer_branch) =
+                (entry.checkpoint.branch, entry.latest_answer.get_branch());
+            let reply = RecoveryReply { witness_id, branch, answer_branch, is_in_use, id_prefixes };
+            Ok((reply, has_changed))
+        })
+    }
+
+    /// `update` returns a reply, and whether it has changed the saved state. Only a change creates an entry.
+    fn update_entry<T>(
+        &mut self,
+        key: (Arc<str>, Arc<str>),
+        update: impl FnOnce(&mut Entry) -> Result<(T, bool), String>,
+    ) -> Result<T, String> {
         let (entry_count, mut new_entry) = (self.entries.len(), Entry::default());
         let existing_entry = self.entries.get_mut(&key);
         let is_new = existing_entry.is_none();
-        let entry = existing_entry.unwrap_or(&mut new_entry);
-        let has_changed = entry.advance(request);
-        let reply = Reply {
-            challenge: request.challenge,
-            witness_id: self.witness_id,
-            checkpoint: entry.checkpoint.clone(),
-            has_proposal: request.proposal.as_ref().is_some_and(|other| entry.has_proposal(other)),
-            latest_id_time_ms: entry.latest_id_time_ms,
-            latest_answer: entry.latest_answer,
-            origin: request.origin,
-            is_origin_confirmed: request.origin != Fingerprint::default()
-                && entry.confirmed_fingerprints.contains(&request.origin),
-            replaced: entry.replaced.clone(),
-            witnesses: entry.witnesses.clone(),
-        };
+        let (reply, has_changed) = update(existing_entry.unwrap_or(&mut new_entry))?;
         if is_new && has_changed {
             if entry_count >= MAX_STORE_COUNT {
                 return Err(format!("this witness already holds {MAX_STORE_COUNT} other stores"));
@@ -181,7 +226,8 @@ impl WitnessState {
 
 impl Record for WitnessState {
     fn encode(&self, buffer: &mut BytesMut) {
-        buffer.put_u8(FORMAT_VERSION);
+        let has_prefixes = self.entries.values().any(|entry| !entry.id_prefixes.0.is_empty());
+        buffer.put_u8(if has_prefixes { FORMAT_VERSION } else { PREFIXLESS_FORMAT_VERSION });
         buffer.put_slice(&self.witness_id);
         buffer.put_u32(self.entries.len() as u32);
         for ((peer_name, store_name), entry) in &self.entries {
@@ -196,11 +242,21 @@ impl Record for WitnessState {
             let fingerprints = fingerprints.take(SAVED_FINGERPRINT_COUNT).rev();
             buffer.put_u32(fingerprints.len() as u32);
             fingerprints.for_each(|fingerprint| buffer.put_slice(fingerprint));
+            if has_prefixes {
+                entry.id_prefixes.encode(buffer);
+            }
         }
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        read_tag(reader, "format version of the store witness's state", FORMAT_VERSION)?;
+        let has_prefixes = match reader.read_u8()? {
+            FORMAT_VERSION => true,
+            PREFIXLESS_FORMAT_VERSION => false,
+            value => {
+                let field = "format version of the store witness's state";
+                return Err(DecodeError::UnknownTag { field, value });
+            }
+        };
         let witness_id = reader.read_array()?;
         let entries = reader.read_list(|reader| {
             let key = (read_text(reader, "coordinator name")?, read_text(reader, "store name")?);
@@ -214,6 +270,10 @@ impl Record for WitnessState {
                 witnesses: WitnessList::decode(reader)?,
                 latest_answer: Position::decode(reader)?,
                 confirmed_fingerprints: reader.read_list(Reader::read_array)?.into(),
+                id_prefixes: match has_prefixes {
+                    true => IdPrefixes::decode(reader)?,
+                    false => IdPrefixes::default(),
+                },
                 confirmed_position: Position::default(),
             };
             Ok((key, entry))
@@ -224,8 +284,6 @@ impl Record for WitnessState {
 
 #[cfg(test)]
 mod tests {
-    use nestsig_wire::encode_frame;
-
     use super::*;
     use crate::ListVersion;
 
@@ -335,6 +393,42 @@ mod tests {
                     .is_origin_confirmed
             });
             assert_eq!(actual, expected);
+        }
+    }
+
+    #[test]
+    fn replaced_checkpoint_outlasts_only_branches_without_an_answer() {
+        let state = &mut WitnessState::new([1; _]);
+        propose(state, 0, &[1]);
+        propose(state, 1, &[1, 2]);
+        assert_eq!(propose(state, 2, &[1, 3]).replaced, create_checkpoint(0, &[1]));
+        let answered = create_checkpoint(2, &[1, 3]);
+        send_request(
+            state,
+            &Advance { latest_answer: answered.get_position(), ..Advance::default() },
+        );
+        assert_eq!(propose(state, 3, &[1, 4]).replaced, answered);
+    }
+
+    #[test]
+    fn only_a_saved_prefix_raises_the_format_version() {
+        let mut state = WitnessState::new([1; _]);
+        propose(&mut state, 0, &[1]);
+        let record_prefixes = |state: &mut WitnessState, id_prefixes| {
+            let request = RecoveryRequest { id_prefixes, ..RecoveryRequest::default() };
+            state.record_prefixes(&"coordinator".into(), &request, false)
+        };
+        let create_prefixes = |count: usize| {
+            IdPrefixes((0..count).map(|index| (format!("{index:064}").into(), 1)).collect())
+        };
+        for (count, expected_version) in [(0, 2), (40, 3)] {
+            record_prefixes(&mut state, create_prefixes(count)).unwrap();
+            record_prefixes(&mut state, create_prefixes(41)).unwrap_err();
+            let saved = encode_frame([state]);
+            assert_eq!(saved[0], expected_version);
+            state = WitnessState::decode(&mut Reader::new(saved)).unwrap();
+            let reply = record_prefixes(&mut state, IdPrefixes::default()).unwrap();
+            assert_eq!(reply.id_prefixes, create_prefixes(count));
         }
     }
 

@@ -302,6 +302,7 @@ impl<Caller> RollbackDetector<Caller> {
             are_settings_confirmed: self.history.are_settings_confirmed(),
             horizon: self.history.get_horizon(),
             witnessed: self.links.iterate_replies().map(|reply| reply.checkpoint.clone()).collect(),
+            witness_ids: self.links.iterate_replies().map(|reply| reply.witness_id).collect(),
         }
     }
 

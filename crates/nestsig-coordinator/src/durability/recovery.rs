@@ -177,6 +177,11 @@ pub(super) fn finish_recovery(
                 && origin.heads.dominates(&replaced.heads)
                 && history.has_links(&replaced.heads)
     };
+    // The recovery that began the origin's branch has covered every answer of the earlier branches.
+    let precedes_origin = |Reply { replaced, latest_answer, .. }: &Reply| {
+        !replaced.heads.is_empty()
+            && replaced.branch.max(latest_answer.get_branch()) < origin.branch
+    };
     let is_confirmed = *is_confirmed
         || links
             .iterate_replies()
@@ -187,8 +192,9 @@ pub(super) fn finish_recovery(
             && reply.replaced.branch == origin.branch
             && reply.latest_answer <= origin.get_position()
     };
-    let is_lossless =
-        !origin.heads.is_empty() && (has_quorum(&is_in_origin) || has_quorum(&has_no_later_answer));
+    let is_lossless = !origin.heads.is_empty()
+        && (has_quorum(&|reply| is_in_origin(reply) || precedes_origin(reply))
+            || has_quorum(&|reply| has_no_later_answer(reply) || precedes_origin(reply)));
     let voter_replies =
         links.iterate_replies().filter(|reply| settings.witnesses.contains(&reply.witness_id));
     let id_times = voter_replies.map(|reply| reply.latest_id_time_ms).filter(|_| !is_cutoff_fixed);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nestsig_chain::{Checkpoint, Heads, Settings, UnsupportedVersion};
+use nestsig_chain::{Checkpoint, Heads, Settings, UnsupportedVersion, WitnessId};
 use nestsig_store::Horizon;
 
 /// Whether the store's answers count.
@@ -51,6 +51,8 @@ pub struct StoreStatus {
     pub horizon: Horizon,
     /// The latest reply of each connected witness.
     pub witnessed: Vec<Checkpoint>,
+    /// The authors of `witnessed`, in the same order.
+    pub witness_ids: Vec<WitnessId>,
     /// Whether a quorum of the configured witnesses is connected and has replied.
     pub has_configured_quorum: bool,
 }

@@ -77,6 +77,27 @@ fn recovery_of_a_complete_backup_closes_nothing() {
     assert_eq!(cluster.read_value(&create_key(5)), Ok(Some("kept".into())));
 }
 
+#[test]
+fn repeated_recovery_closes_ids_only_after_an_answer_that_the_copy_lacks() {
+    for has_answer in [false, true] {
+        let cluster = &mut Cluster::start(1);
+        cluster.insert_value(&create_key(5), "kept").unwrap();
+        let original = cluster.store.clone();
+        for _ in 0..2 {
+            cluster.store = original.restore_backup(3);
+            recover_store(cluster, RecoveryOptions::default());
+            recover_store(cluster, RecoveryOptions::default());
+        }
+        if has_answer {
+            assert_eq!(cluster.insert_value(&"spayment".into(), "first"), Ok("first".into()));
+        }
+        cluster.store = original.restore_backup(3);
+        recover_store(cluster, RecoveryOptions::default());
+        let expected = has_answer.then(|| EXPIRED_VALUE.into());
+        assert_eq!(cluster.read_value(&"spayment".into()), Ok(expected));
+    }
+}
+
 fn advance_retention_clock(cluster: &mut Cluster, time_ms: u64) {
     let horizon = Horizon { time_ms, clock_ms: time_ms };
     cluster
