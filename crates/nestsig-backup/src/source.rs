@@ -45,7 +45,7 @@ impl BackupSource {
     }
 
     /// Returns the view that `open_view` creates, unless it is of a copy that is not in use.
-    pub(crate) fn open_checked_view(
+    pub fn open_checked_view(
         self,
         open_view: fn(&Path) -> Result<StoreView, OpenError>,
     ) -> Result<StoreView, BackupError> {

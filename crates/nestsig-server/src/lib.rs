@@ -8,11 +8,14 @@ pub mod earlier_bookmarks;
 mod group;
 pub mod record_keys;
 mod record_store;
+pub mod recovery_checks;
 mod replication_metrics;
+pub mod store_paths;
 pub mod store_settings;
 pub mod store_witnesses;
 mod tree_history;
 mod unreadable_keys;
+mod witness_poll;
 
 use std::path::PathBuf;
 

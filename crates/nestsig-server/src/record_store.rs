@@ -24,6 +24,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::record_keys::RecordKeys;
+use crate::store_paths::check_no_interrupted_command;
 use crate::store_settings::{
     build_postgres_config, build_replication_config, build_rocks_config, find_member_name,
 };
@@ -62,6 +63,7 @@ async fn open_store(
     revocation_wait: CancellationToken,
 ) -> Result<(Arc<dyn RecordStore>, StoreLocation)> {
     let config = &coordinator.store;
+    check_no_interrupted_command(config)?;
     Ok(match config {
         StoreConfig::Embedded { directory, cache_mib, erasure_purge_delay_s, .. } => {
             let rocks_config = build_rocks_config(directory, *cache_mib, *erasure_purge_delay_s);

@@ -3,22 +3,23 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use nestsig_chain::{Checkpoint, Closure, Phase, Settings};
+use anyhow::{Context, Result, anyhow, bail};
+use nestsig_chain::{Checkpoint, Closure, Phase, SETTINGS_KEY, Settings};
 use nestsig_config::CoordinatorConfig;
 use nestsig_coordinator::{
     Coordinator, RecoveryOptions, StoreEffect, StoreState, StoreStatus, StoreWitnessConfig,
 };
 use nestsig_runtime::{Handle, IoThread};
-use nestsig_store::RecordStore;
+use nestsig_store::{Consistency, RecordStore};
 use tokio::time::sleep;
 
 use crate::coordinator::{build_node_options, build_witness_config, create_childless_machine};
+use crate::recovery_checks::{check_recovery, decode_settings, record_id_prefixes};
 use crate::unreadable_keys::run_request;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a command waits for a witness that does not answer.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long `store recover` waits for each of its two commits.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -79,35 +80,15 @@ impl WitnessClient {
 
 /// Returns the checkpoint of each witness that answers.
 pub async fn collect_checkpoints(config: &CoordinatorConfig) -> Result<Vec<Checkpoint>> {
-    query_witnesses(config, build_witness_config(config)).await
+    Ok(query_witnesses(config, build_witness_config(config)).await?.witnessed)
 }
 
-async fn query_witnesses(
+/// Returns a status without a store, which has the replies of the witnesses in `witness_config`.
+pub(crate) async fn query_witnesses(
     config: &CoordinatorConfig,
     witness_config: StoreWitnessConfig,
-) -> Result<Vec<Checkpoint>> {
-    Ok(WitnessClient::connect(config, witness_config, None).await?.get_status().await?.witnessed)
-}
-
-/// Fails if a witness that `settings` lists and `config` omits still holds the store, since no recovery fences it.
-async fn check_replaced_witnesses(config: &CoordinatorConfig, settings: &Settings) -> Result<()> {
-    let configured = build_witness_config(config);
-    let mut witnesses = Vec::from_iter(settings.addresses.values().cloned());
-    witnesses.retain(|listed| configured.witnesses.iter().all(|other| other.name != listed.name));
-    let names = Vec::from_iter(
-        witnesses.iter().map(|witness| format!("{} at {}", witness.name, witness.address)),
-    );
-    let checkpoints =
-        query_witnesses(config, StoreWitnessConfig { witnesses, ..configured }).await?;
-    let running_count =
-        checkpoints.iter().filter(|checkpoint| !checkpoint.heads.is_empty()).count();
-    ensure!(
-        running_count == 0,
-        "--replace-witnesses: expected the replaced witnesses to be stopped, but {running_count} of {} still \
-         run and would accept another copy of the store; stop them for good, or add them to store.witnesses",
-        names.join(", ")
-    );
-    Ok(())
+) -> Result<StoreStatus> {
+    WitnessClient::connect(config, witness_config, None).await?.get_status().await
 }
 
 /// What `store recover` has found.
@@ -124,20 +105,20 @@ pub async fn recover_store(
     store: Arc<dyn RecordStore>,
     options: RecoveryOptions,
 ) -> Result<Recovery> {
+    let values = store.get(vec![SETTINGS_KEY.into()], Consistency::Linearizable).await?;
+    let previous = decode_settings(values.into_iter().next().flatten());
+    let id_prefixes = check_recovery(config, previous.as_ref(), &options).await?;
+    record_id_prefixes(config, id_prefixes).await?;
     let client = WitnessClient::connect(config, build_witness_config(config), Some(store)).await?;
-    let previous = client.wait_for_status(RECOVERY_TIMEOUT, |status| status.is_loaded).await?;
-    if let Some(settings) = &previous.settings {
-        let (expected, actual) = (&settings.owner, build_witness_config(config).format_owner());
-        // A backup of an earlier release has no owner.
-        ensure!(
-            expected.is_empty() || *expected == actual || options.replaces_witnesses,
-            "the witnesses know this store as `{expected}`, but node.name and store.name give \
-             `{actual}`; restore those names, or stop every other copy and add --replace-witnesses"
-        );
-        if options.replaces_witnesses {
-            check_replaced_witnesses(config, settings).await?;
-        }
-    }
+    // The client completes an interrupted recovery by itself, unless another copy has overtaken it.
+    let is_settled = |status: &StoreStatus| {
+        let is_recovering = |settings: &Arc<Settings>| {
+            matches!(settings.phase, Phase::Recovering { .. })
+                && status.witnessed.iter().all(|checkpoint| checkpoint.branch <= settings.branch)
+        };
+        status.is_loaded && !status.settings.as_ref().is_some_and(is_recovering)
+    };
+    client.wait_for_status(RECOVERY_TIMEOUT, is_settled).await?;
     let branch =
         (client.handle.call_machine(|machine, _| machine.begin_store_recovery(options)).await)
             .context("the connection to the witnesses has stopped")?
@@ -154,8 +135,7 @@ pub async fn recover_store(
         let cause = status.state.describe_failure().unwrap_or("it has not committed".into());
         bail!("the store is not on branch {branch}, because {cause}; repeat the command");
     }
-    let get_closure = |status: StoreStatus| status.settings?.closure.clone();
-    let closure = get_closure(status);
-    let get_id = |closure: &Option<Closure>| closure.as_ref().map(|closure| closure.id);
-    Ok(Recovery { is_lossless: get_id(&closure) == get_id(&get_closure(previous)), closure })
+    let closure = status.settings.and_then(|settings| settings.closure.clone());
+    let previous_id = previous.and_then(|settings| settings.closure).map(|closure| closure.id);
+    Ok(Recovery { is_lossless: closure.as_ref().map(|closure| closure.id) == previous_id, closure })
 }

@@ -6,7 +6,7 @@ only one to which its systemd unit may write. `--control` has the volume beside 
 """
 
 from support.api import sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
 from support.config import get_config_path
@@ -14,7 +14,6 @@ from support.processes import stop_process
 from support.store_witnesses import start_processes
 
 
-@known_issue
 def test_archive_contains_moved_store():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

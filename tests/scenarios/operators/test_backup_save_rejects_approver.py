@@ -4,7 +4,7 @@ to back up", without its state file.
 With `--control` it backs up a client's directory.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony
 
 APPROVER_CONFIG = """
@@ -19,7 +19,6 @@ max_fee_rate = 100
 """
 
 
-@known_issue
 def test_backup_save_rejects_approver() -> None:
     with Ceremony() as ceremony:
         ceremony.create_keys(
@@ -33,6 +32,8 @@ def test_backup_save_rejects_approver() -> None:
         ceremony.run_setup_script("alice", f"nestsig-approver init --config {path}")
         directory = "clients/desk" if IS_CONTROL else "services/approver"
         status, output = ceremony.run_script(
-            "alice", f"nestsig backup save --output-dir backup {directory}; tar -t -f backup/*.tar"
+            "alice", f"nestsig backup save --output-dir backup {directory}"
         )
-        check_promise(status == 0 and "state.db" not in output, f"exit status {status}: {output}")
+        check_promise(status == 0, f"exit status {status}: {output}")
+        status, names = ceremony.run_script("alice", "tar -t -f backup/*.tar")
+        check_promise(status == 0 and "state.db" not in names, f"the archive has {names}")

@@ -6,7 +6,7 @@ sync take 200 ms, in place of large stores. `--control` gives each its own `--to
 """
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
@@ -16,7 +16,6 @@ from support.processes import is_ready, read_log_tail, restart_with_log, stop_pr
 SLOW_SYNCS = ["strace", "-f", "-e", "trace=fsync", "-e", "inject=fsync:delay_exit=200000"]
 
 
-@known_issue
 def test_concurrent_moves_destroy_store():
     with create_two_signer_cluster() as first, create_two_signer_cluster() as second:
         signature = sign_until_recorded(first, "payment")

@@ -10,7 +10,7 @@ leaves out the first run.
 import tomllib
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.commands import BINARY, run_setup_command
 from support.concurrency import wait_until
 from support.config import get_config_path, replace_text
@@ -53,7 +53,6 @@ def interrupt_recovery(cluster, config_path):
     require(child.wait() != 0, "the first run was not interrupted")
 
 
-@known_issue
 def test_interrupted_recovery_closes_all_ids():
     with start_cluster() as (cluster, root, stack):
         [coordinator] = cluster.find_processes("coordinator")

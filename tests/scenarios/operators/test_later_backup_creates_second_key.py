@@ -8,12 +8,11 @@ file.
 
 import shutil
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.commands import run_command
 from support.deployment import Deployment, read_blocks
 
 
-@known_issue
 def test_later_backup_creates_second_key():
     with Deployment() as deployment:
         deployment.run_section("deployment", "The ceremony")

@@ -10,7 +10,7 @@ import shutil
 import subprocess
 
 from support.api import sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.commands import run_command
 from support.config import get_config_path
 from support.postgres import configure_store, execute_sql, start_cluster, start_server
@@ -26,7 +26,6 @@ def create_self_signed_certificate(directory, name):
     shutil.chown(directory / f"{name}.key", "postgres")
 
 
-@known_issue
 def test_migration_ignores_configured_ca():
     with start_cluster() as (cluster, root, stack):
         [coordinator] = cluster.find_processes("coordinator")

@@ -9,7 +9,7 @@ directory.
 import shutil
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
 from support.concurrency import wait_until
@@ -17,7 +17,6 @@ from support.config import get_config_path
 from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
 
 
-@known_issue
 def test_move_back_leaves_store_on_volume():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

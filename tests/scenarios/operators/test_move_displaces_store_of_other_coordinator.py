@@ -8,7 +8,7 @@ the runbook's `store move --to large-volume` for each. Both directories have the
 import shutil
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
 from support.concurrency import wait_until
@@ -16,7 +16,6 @@ from support.config import get_config_path
 from support.processes import is_ready, read_log_tail, restart_with_log, stop_process
 
 
-@known_issue
 def test_move_displaces_store_of_other_coordinator():
     with create_two_signer_cluster() as first, create_two_signer_cluster() as second:
         signature = sign_until_recorded(first, "payment")

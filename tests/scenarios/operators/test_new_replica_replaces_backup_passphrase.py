@@ -8,7 +8,7 @@ new replica.
 
 import shutil
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.deployment import Deployment
 
 SAVE = "nestsig backup save --output-dir backup --backup-passphrase-file backup.passphrase signer"
@@ -16,7 +16,6 @@ RESTORE = """nestsig backup restore --dir restored --file backup/signer.backup \
     --backup-passphrase-file ../offline.passphrase --identity-file identity.key"""
 
 
-@known_issue
 def test_new_replica_replaces_backup_passphrase():
     with Deployment() as deployment:
         deployment.run_section("deployment", "The ceremony")

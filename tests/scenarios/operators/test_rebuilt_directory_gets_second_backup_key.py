@@ -10,14 +10,13 @@ import shutil
 import subprocess
 
 from support.api import sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
 from support.config import get_config_path
 from support.processes import stop_process
 
 
-@known_issue
 def test_rebuilt_directory_gets_second_backup_key():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

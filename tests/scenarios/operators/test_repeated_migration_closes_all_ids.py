@@ -7,7 +7,7 @@ terminal, before any coordinator has started. `--control` runs them once.
 """
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.commands import run_command
 from support.config import get_config_path
 from support.postgres import configure_store, start_cluster, start_server
@@ -16,7 +16,6 @@ from support.recovery import create_backup, recover_store
 from support.store_witnesses import start_processes
 
 
-@known_issue
 def test_repeated_migration_closes_all_ids():
     with start_cluster() as (cluster, root, stack):
         [coordinator] = cluster.find_processes("coordinator")

@@ -8,7 +8,7 @@ has 512 KiB. `--control` gives it 512 MiB.
 import shutil
 import subprocess
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.bench import sign_at_least
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
@@ -16,7 +16,6 @@ from support.config import get_config_path
 from support.processes import stop_process
 
 
-@known_issue
 def test_revert_of_moved_store_needs_full_disk():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

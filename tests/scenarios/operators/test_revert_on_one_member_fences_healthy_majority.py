@@ -7,7 +7,7 @@ which stops only that coordinator. `--control` only starts that member with an e
 """
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.concurrency import wait_until
@@ -16,7 +16,6 @@ from support.processes import is_ready, restart_with_log
 from support.recovery import create_backup, delete_store
 
 
-@known_issue
 def test_revert_on_one_member_fences_healthy_majority():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = cluster.find_processes("coordinator")

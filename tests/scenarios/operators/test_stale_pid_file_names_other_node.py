@@ -8,13 +8,12 @@ reuse.
 
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.concurrency import wait_until
 from support.deployment import Deployment
 from support.processes import is_ready
 
 
-@known_issue
 def test_stale_pid_file_names_other_node():
     with Deployment() as deployment:
         deployment.run_section("deployment", "The ceremony")

@@ -1,12 +1,13 @@
 """Expected (promise 3): of two coordinators on different copies of a store, only one signs an ID.
 
 The copy has links with a round trip of 900 ms to two store witnesses. In the variant `recovered`,
-it has a new audit key instead, and `store recover` runs on it while the original serves. With
-`--control`, the copy has neither the delay nor the new key.
+it has a new audit key instead. `store recover` refuses it while the original serves, and then runs
+while the original is paused. With `--control`, the copy has neither the delay nor the new key.
 """
 
 import secrets
 import shutil
+import signal
 import tomllib
 from pathlib import Path
 
@@ -15,12 +16,13 @@ import pytest
 from support.api import create_uuid7
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.commands import BINARY, run_setup_command
+from support.commands import BINARY
 from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address, replace_text
 from support.link_proxy import LinkProxy
 from support.processes import restart_with_log
-from support.store_witnesses import find_store_witnesses, start_processes
+from support.recovery import recover_store, try_recover_store
+from support.store_witnesses import find_store_witnesses, signal_processes, start_processes
 from support.tcp_proxy import find_free_port
 
 
@@ -52,8 +54,12 @@ def test_copy_runs_beside_original(variant):
         else:
             if not IS_CONTROL:
                 get_config_path(copy).with_name("audit.key").write_text(secrets.token_hex(32))
-            config_path = get_config_path(copy)
-            run_setup_command("store", "recover", "--config", config_path, "--accept-data-loss")
+            status, output = try_recover_store(copy)
+            check_promise(status != 0, f"the copy was recovered beside the original: {output}")
+            check_promise("signature" in cluster.sign(create_uuid7(), "t", b"m"), output)
+            signal_processes([original], signal.SIGSTOP)
+            recover_store(copy)
+            signal_processes([original], signal.SIGCONT)
         restart_with_log(cluster, copy)
         signer_indexes = set()
 

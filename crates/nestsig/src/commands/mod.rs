@@ -1,5 +1,6 @@
 //! The command line. Each module has the options of its commands and a `run` function.
 
+mod backup_secret;
 mod backup_set;
 mod ceremony;
 mod channel_service;

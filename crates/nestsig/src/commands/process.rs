@@ -3,17 +3,20 @@
 //! The files `DIR.pid` and `DIR.log` are beside the node's directory, so that they outlast its
 //! replacement and need no space on its volume.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_ceremony::{FileKind, file_names};
+use nestsig_config::files::get_parent_directory;
 use nix::errno::Errno;
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{SigSet, Signal, kill};
 use nix::unistd::Pid;
 
 use crate::commands::print_line;
@@ -89,23 +92,35 @@ impl NodeProcess {
         self.directory.with_added_extension("pid")
     }
 
-    /// Returns the ID in the PID file, unless that process has exited or is another program.
+    /// Returns the ID in the PID file, unless that process has exited, or is another program or node.
     fn find_process(&self) -> Result<Option<Pid>> {
         let text = match fs::read_to_string(self.get_pid_path()) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result.context("cannot read its PID file")?,
         };
         let Ok(pid) = text.trim().parse().map(Pid::from_raw) else { return Ok(None) };
-        let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        let Some(arguments) = command_line.strip_suffix(b"\0") else {
-            // The command line is empty while the threads exit, and they may still hold ports and locks.
-            ensure!(wait_for_exit(pid), "process {pid} has not exited");
-            return Ok(None);
-        };
-        Ok(arguments.ends_with(self.command_suffix.as_os_str().as_bytes()).then_some(pid))
+        let Some(config_path) = read_last_argument(pid)? else { return Ok(None) };
+        Ok(self.is_own_config(pid, &config_path).then_some(pid))
+    }
+
+    /// Compares the parents of the node directories, because a directory itself may have been replaced.
+    fn is_own_config(&self, pid: Pid, config_path: &Path) -> bool {
+        let identify =
+            |path: &Path| path.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
+        let resolved_path = Path::new(&format!("/proc/{pid}/cwd")).join(config_path);
+        let parents = [get_parent_directory(&resolved_path), &self.directory];
+        // The name alone decides if the parent was renamed, or if the process hides its working directory.
+        let is_elsewhere = matches!(
+            parents.map(|directory| identify(get_parent_directory(directory))),
+            [Ok(actual), Ok(expected)] if actual != expected
+        );
+        config_path.ends_with(&self.command_suffix) && !is_elsewhere
     }
 
     fn start_process(&self) -> Result<()> {
+        // This waits for a concurrent start, and for a command that changes the node's store or files.
+        let lock = File::open(&self.directory)?;
+        lock.lock()?;
         if let Some(pid) = self.find_process()? {
             return self.print_state(&format!("already runs as process {pid}"));
         }
@@ -120,9 +135,11 @@ impl NodeProcess {
         let log_path = self.directory.with_added_extension("log");
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| log_path.display().to_string())?;
+        // The node inherits the mask, and clears it once it handles the signal.
+        SigSet::from(Signal::SIGHUP).thread_block()?;
         let mut child = std::process::Command::new(std::env::current_exe()?)
             .args([role, "--config"])
-            .arg(config_path)
+            .arg(std::path::absolute(config_path)?)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
@@ -159,15 +176,45 @@ impl NodeProcess {
     }
 }
 
-/// Returns whether every thread of `pid` has exited within [`EXIT_TIMEOUT`]. Its parent may never reap it.
-fn wait_for_exit(pid: Pid) -> bool {
+/// Returns the last argument of the program that runs as `pid`.
+fn read_last_argument(pid: Pid) -> Result<Option<PathBuf>> {
+    let deadline = Instant::now() + EXIT_TIMEOUT;
+    loop {
+        let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        if !command_line.is_empty() {
+            let argument = command_line.split(|byte| *byte == 0).rfind(|bytes| !bytes.is_empty());
+            return Ok(argument.map(|bytes| OsStr::from_bytes(bytes).into()));
+        }
+        if is_kernel_thread(pid) || !has_running_thread(pid) {
+            return Ok(None);
+        }
+        // It is empty during `exec`, and while the threads exit, which may still hold ports and locks.
+        ensure!(Instant::now() < deadline, "process {pid} has not exited");
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn is_kernel_thread(pid: Pid) -> bool {
+    const PF_KTHREAD: u32 = 0x0020_0000;
+    let status = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    // The flags are the seventh field after the name.
+    let flags = status.rsplit_once(") ").and_then(|(_, fields)| fields.split(' ').nth(6));
+    flags.and_then(|flags| flags.parse::<u32>().ok()).is_some_and(|flags| flags & PF_KTHREAD != 0)
+}
+
+/// The parent of `pid` may never reap it.
+fn has_running_thread(pid: Pid) -> bool {
     let is_running = |task: fs::DirEntry| {
         fs::read_to_string(task.path().join("status"))
             .is_ok_and(|status| !status.contains("\nState:\tZ"))
     };
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().any(is_running)
+}
+
+/// Returns whether every thread of `pid` has exited within [`EXIT_TIMEOUT`].
+fn wait_for_exit(pid: Pid) -> bool {
     let deadline = Instant::now() + EXIT_TIMEOUT;
-    while fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().any(is_running)
-    {
+    while has_running_thread(pid) {
         if Instant::now() >= deadline {
             return false;
         }

@@ -58,6 +58,16 @@ fn move_continues_from_each_step_and_deletes_no_only_copy() {
         assert_record_in_store(&deployment);
     }
 
+    // An earlier copy that differs, and a directory that is no copy, stay as they are.
+    let script = format!(
+        "rm -r volume/store coordinator/store; {copy}; echo 1 > volume/store/IDENTITY
+        cp -a original coordinator/store; cp -a original volume/store.2; {MOVE} volume; {MOVE} volume
+        cat volume/store/IDENTITY; diff -r original volume/store.2; basename $(readlink coordinator/store)
+        rm -r volume/store volume/store.2; mv volume/store.3 volume/store
+        ln -sfn ../volume/store coordinator/store"
+    );
+    assert!(run_as_operator(&deployment, &script).ends_with("\n1\nstore.3\n"));
+
     // A second move leaves no records on the first volume.
     run_as_operator(&deployment, &format!("{MOVE} second-volume; rmdir volume/store"));
     assert_failure(&deployment, "operator", &format!("{MOVE} coordinator/store"), "to be apart");
@@ -79,20 +89,22 @@ fn revert_continues_from_each_step() {
     run_as_operator(&deployment, &format!("{SAVE} coordinator; mv coordinator/store original"));
     let restore = "nestsig store restore --input backup/coordinator.backup --identity-file backup.key \
         --directory";
-    let marker = "touch coordinator/store.unrecovered";
+    let recovered = format!("{REVERT}; mv coordinator/store coordinator/store.restored");
     let states = [
         String::new(),
         "mkdir coordinator/store coordinator/store.restored; touch coordinator/store.restored/x"
             .into(),
-        format!("mkdir coordinator/store; {restore} coordinator/store.restored; {marker}"),
-        format!("mkdir coordinator/store.lost; {restore} coordinator/store.restored; {marker}"),
-        format!("mkdir coordinator/store.lost; {restore} coordinator/store; {marker}"),
+        format!("mkdir coordinator/store; {restore} coordinator/store.restored"),
+        format!("mkdir coordinator/store.lost; {restore} coordinator/store.restored"),
+        format!("{recovered}; mv coordinator/store.lost coordinator/store"),
+        recovered,
     ];
     for state in states {
         let script =
             format!("rm -rf coordinator/store*\n{state}\n{REVERT}; ls -d coordinator/store*");
         let output = run_as_operator(&deployment, &script);
         assert!(output.contains("Start the coordinators"), "{state}: {output}");
+        assert!(!output.contains("Closed"), "{state}: {output}");
         assert!(output.ends_with(".\ncoordinator/store\ncoordinator/store.lost\n"), "{output}");
         assert_record_in_store(&deployment);
     }
@@ -100,7 +112,17 @@ fn revert_continues_from_each_step() {
         run_as_operator(&deployment, &format!("{REVERT} 2>&1")).contains("nothing has changed")
     );
 
-    run_as_operator(&deployment, "mv coordinator/store current");
+    let command = format!("{REVERT} --id-prefix new-");
+    assert_failure(&deployment, "operator", &command, "not the result of this --input");
+
+    let sign = SIGN.replace("payment", "later");
+    let script = format!(
+        "cp -a coordinator/store older; nestsig process start coordinator; {sign} 01
+        nestsig process stop coordinator; mv coordinator/store current; mv older coordinator/store"
+    );
+    run_as_operator(&deployment, &script);
+    assert_failure(&deployment, "operator", REVERT, "lacks the commits");
+    run_as_operator(&deployment, "rm -r coordinator/store");
     assert_failure(&deployment, "operator", REVERT, "for a new loss");
     let script = "mv current coordinator/store; rmdir coordinator/store.lost";
     run_as_operator(&deployment, script);
@@ -127,18 +149,25 @@ fn save_keeps_earlier_backups_and_omits_what_must_not_be_restored() {
     ] {
         assert!(output.contains(expected), "{expected}: {output}");
     }
-    for omitted in ["coordinator/store", "backup.key", "incomplete"] {
+    for omitted in ["coordinator/store", "backup.key\n", "incomplete"] {
         assert!(!output.contains(omitted), "{omitted}: {output}");
     }
     // The default key still opens the earlier backups.
     for options in ["--identity-file coordinator/other.key", "--unencrypted"] {
         let script = format!(
-            "nestsig backup save --output-dir backup {options} coordinator; tar -tf backup/coordinator.tar
+            "nestsig backup save --output-dir other {options} coordinator; tar -tf other/coordinator.tar
             rm -f coordinator/other.key"
         );
         let output = run_as_operator(&deployment, &script);
-        assert!(!output.contains("backup.key") && !output.contains("other.key"), "{output}");
+        assert!(!output.contains("backup.key\n") && !output.contains("other.key\n"), "{output}");
     }
+    // Neither another path nor another output directory leads to a second key.
+    let command = format!("{SAVE} coordinator");
+    assert_failure(&deployment, "operator", &command, "the secret of the earlier");
+    let command =
+        "nestsig backup save --output-dir new --identity-file coordinator/other.key coordinator";
+    assert_failure(&deployment, "operator", command, "an earlier backup has used it");
+    run_as_operator(&deployment, "[ ! -e backup.key ]; [ ! -e coordinator/other.key ]");
     let script =
         format!("[ -s witness/config.checkpoints ]; {SAVE} witness; tar -tf backup/witness.tar");
     let output = deployment.workspace.run_script("store-witness-1", &script).unwrap();

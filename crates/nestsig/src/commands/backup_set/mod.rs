@@ -14,7 +14,8 @@ use nestsig_config::{CoordinatorConfig, SecretBytes, StoreConfig, WitnessConfig,
 use nestsig_server::record_keys::RecordKeys;
 
 use self::archive::ArchiveContents;
-use super::paths::{find_last_version, is_present, replace_keeping_previous};
+use super::backup_secret::prepare_secret;
+use super::paths::{find_latest_version, is_present, replace_keeping_previous};
 use super::store::{EncryptionOptions, back_up_records, list_store_paths};
 use super::{print_line, print_warning};
 
@@ -24,13 +25,14 @@ For a directory NAME, it writes these files, and keeps earlier ones as FILE.~1~,
   signer            NAME.backup, for `backup restore`
   coordinator       NAME.backup with the records, for `store revert`, and NAME.tar without the store
                     and the backups' key. PostgreSQL needs its own tools. The readable records of a
-                    damaged store go to NAME.backup.partial. A history of trees and record.keys
-                    that are outside the directory are below NAME.external in NAME.tar.
+                    damaged store go to NAME.backup.partial. An audit key, a history of trees and
+                    record.keys that are outside the directory are below NAME.external in NAME.tar.
   witness           NAME.tar without checkpoint_file
-  group or client   NAME.tar
-A tar file holds unencrypted keys.")]
+  any other         NAME.tar
+A tar file holds unencrypted keys. It omits every store, and every SQLite database, such as an approver's
+state_file or a channel service's --database.")]
 pub(crate) struct Arguments {
-    /// The directory of a node or client. It may be running.
+    /// The directory of a node, client, approver or channel service. It may be running.
     #[arg(value_name = "DIR", required = true)]
     directories: Vec<PathBuf>,
     /// The directory for the backups, which is created if absent.
@@ -82,6 +84,12 @@ fn canonicalize_parent(path: &Path) -> PathBuf {
     parent.map_or_else(|_| path.into(), |parent| parent.join(path.file_name().unwrap_or_default()))
 }
 
+/// Omits `path` from `contents`, and its target if it is a link.
+fn exclude_path(contents: &mut ArchiveContents, path: &Path) {
+    contents.excluded_paths.push(canonicalize_parent(path));
+    contents.excluded_paths.extend(path.canonicalize());
+}
+
 impl Arguments {
     /// Returns the result for each file of `directory`.
     fn save_directory(&self, directory: &Path) -> Result<Vec<Result<()>>> {
@@ -97,7 +105,9 @@ impl Arguments {
             "--output-dir: expected a path outside this directory"
         );
         let (config_path, mut results) = (directory.join(file_names::CONFIG), Vec::new());
-        if config_path.exists() || !directory.join(file_names::CLUSTER).exists() {
+        // A client, an approver and a channel service have no such configuration.
+        let other_names = [file_names::CLUSTER, file_names::TLS_KEY];
+        if config_path.exists() || !other_names.iter().any(|name| directory.join(name).exists()) {
             match FileKind::detect(&config_path)? {
                 FileKind::Signer => return Ok(vec![self.save_signer(directory, name)]),
                 // The history of trees follows the records, so that it has the tree of each.
@@ -106,7 +116,7 @@ impl Arguments {
                 }
                 FileKind::Witness => {
                     let path = WitnessConfig::load(&config_path)?.get_checkpoint_path(&config_path);
-                    contents.excluded_paths.push(canonicalize_parent(&path));
+                    exclude_path(&mut contents, &path);
                 }
                 FileKind::Group => {}
                 FileKind::Topology => bail!("expected a role's configuration, got a topology"),
@@ -119,7 +129,9 @@ impl Arguments {
     fn save_signer(&self, directory: &Path, name: &Path) -> Result<()> {
         let encryption = match (&self.backup_passphrase_file, &self.recipient_file) {
             (Some(path), _) => {
-                prepare_passphrase(path, &self.get_output_path(name, "backup"))?;
+                prepare_secret(path, self.find_signer_backup()?.as_deref(), || {
+                    create_passphrase(path)
+                })?;
                 BackupEncryption::PassphraseFile(path.clone())
             }
             (None, Some(path)) => BackupEncryption::RecipientFile(path.clone()),
@@ -129,6 +141,24 @@ impl Arguments {
         self.save_file(name, "backup", |path| directory.create_backup(path, &encryption))
     }
 
+    /// Returns an earlier backup of any signer in this command, since all of them share the passphrase.
+    fn find_signer_backup(&self) -> Result<Option<PathBuf>> {
+        for directory in &self.directories {
+            if matches!(FileKind::detect(&directory.join(file_names::CONFIG)), Ok(FileKind::Signer))
+                && let Some(path) = self.find_earlier_backup(get_name(directory)?)?
+            {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_earlier_backup(&self, name: &Path) -> Result<Option<PathBuf>> {
+        let path = self.get_output_path(name, "backup");
+        Ok(find_latest_version(&path)?
+            .or(find_latest_version(&path.with_added_extension("partial"))?))
+    }
+
     /// Adapts `contents` to the coordinator, and returns the result of its records' backup.
     fn save_records(
         &self,
@@ -136,22 +166,24 @@ impl Arguments {
         contents: &mut ArchiveContents,
     ) -> Result<Result<()>> {
         let config = CoordinatorConfig::load(config_path)?;
-        let state_paths =
-            [config.get_tree_history_path(config_path), RecordKeys::get_path(&config, config_path)];
+        let state_paths = [
+            config.get_tree_history_path(config_path),
+            RecordKeys::get_path(&config, config_path),
+            config.audit_secret_key.clone(),
+        ];
         let is_external = |path: &PathBuf| !path.starts_with(&contents.directory);
         contents.external_files =
             state_paths.iter().flat_map(|path| path.canonicalize()).filter(is_external).collect();
         let identity_paths = self.record_encryption.list_identity_paths(config_path);
-        contents.excluded_paths.extend(identity_paths.iter().map(|path| canonicalize_parent(path)));
+        identity_paths.iter().for_each(|path| exclude_path(contents, path));
         if matches!(config.store, StoreConfig::Postgres { .. }) {
             print_warning("the records are in PostgreSQL; back them up with its own tools");
             return Ok(Ok(()));
         }
-        contents
-            .excluded_paths
-            .extend(list_store_paths(&config.store)?.iter().map(|path| canonicalize_parent(path)));
+        list_store_paths(&config.store)?.iter().for_each(|path| exclude_path(contents, path));
+        let earlier_backup = self.find_earlier_backup(&contents.name)?;
         Ok(self.save_file(&contents.name, "backup", |path| {
-            back_up_records(config_path, path, &self.record_encryption)
+            back_up_records(config_path, path, &self.record_encryption, earlier_backup.as_deref())
         }))
     }
 
@@ -184,23 +216,13 @@ impl Arguments {
     }
 }
 
-/// Generates a passphrase only for the first backup, so that one passphrase opens every version of it.
-fn prepare_passphrase(passphrase_path: &Path, backup_path: &Path) -> Result<()> {
-    if is_present(passphrase_path) {
-        return Ok(());
-    }
-    ensure!(
-        !is_present(backup_path) && find_last_version(backup_path)? == 0,
-        "{} is missing; expected the passphrase of the earlier {}",
-        passphrase_path.display(),
-        backup_path.display()
-    );
+fn create_passphrase(path: &Path) -> Result<()> {
     let mut secret = SecretBytes::default();
     getrandom::fill(&mut secret[..])?;
-    files::create_secret_file(passphrase_path, hex::encode(&secret[..24]) + "\n")?;
+    files::create_secret_file(path, hex::encode(&secret[..24]) + "\n")?;
     print_warning(format!(
         "created {}, without which the backup cannot be restored; store it apart from the backup",
-        passphrase_path.display()
+        path.display()
     ));
     Ok(())
 }

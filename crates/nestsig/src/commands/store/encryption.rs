@@ -2,17 +2,18 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nestsig_backup::is_encrypted_backup;
 use nestsig_config::KeyProtection;
 
+use crate::commands::backup_secret::prepare_secret;
 use crate::commands::print_warning;
 
 const DEFAULT_IDENTITY_FILE_NAME: &str = "backup.key";
 
 #[derive(clap::Args)]
 pub(crate) struct EncryptionOptions {
-    /// Encrypt the records to the age identity in this file, which is created if absent [default: backup.key
+    /// Encrypt the records to the age identity in this file, which the first backup creates [default: backup.key
     /// beside the configuration file, or beside --directory].
     #[arg(long, value_name = "FILE")]
     identity_file: Option<PathBuf>,
@@ -41,38 +42,38 @@ impl EncryptionOptions {
         }))
     }
 
-    /// Also creates the identity file if it is absent. No new key can read an encrypted `base`.
+    /// Also creates the identity file for the first backup. No new key can read an encrypted `earlier_backup`.
     pub(super) fn prepare_identity_file(
         &self,
         source_path: &Path,
-        base: Option<&Path>,
+        earlier_backup: Option<&Path>,
     ) -> Result<Option<PathBuf>> {
         let Some(path) = self.get_identity_path(source_path)? else { return Ok(None) };
-        if !path.exists() {
-            if let Some(base) = base {
-                ensure!(
-                    !is_encrypted_backup(base)
-                        .with_context(|| format!("cannot read {}", base.display()))?,
-                    "{} is missing; expected --identity-file with the key of {}",
-                    path.display(),
-                    base.display()
-                );
-            }
-            match KeyProtection::create_identity_file(&path) {
-                Ok(_) => print_warning(format!(
-                    "created {}, without which no backup can be restored; copy it to another \
-                     machine, apart from the backups",
-                    path.display()
-                )),
-                // A concurrent backup has created it.
-                Err(_) if path.exists() => {}
-                Err(error) => {
-                    return Err(error).context(
-                        "cannot create the backup's key; pass a writable --identity-file",
-                    );
-                }
-            }
-        }
+        let encrypted_backup = match earlier_backup.filter(|_| !path.exists()) {
+            Some(backup) => is_encrypted_backup(backup)
+                .with_context(|| format!("cannot read {}", backup.display()))?
+                .then_some(backup),
+            None => None,
+        };
+        prepare_secret(&path, encrypted_backup, || create_identity_file(&path))
+            .context("--identity-file")?;
         Ok(Some(path))
     }
+}
+
+fn create_identity_file(path: &Path) -> Result<()> {
+    match KeyProtection::create_identity_file(path) {
+        Ok(_) => print_warning(format!(
+            "created {}, without which no backup can be restored; copy it to another machine, apart \
+             from the backups",
+            path.display()
+        )),
+        // A concurrent backup has created it.
+        Err(_) if path.exists() => {}
+        Err(error) => {
+            return Err(error)
+                .context("cannot create the backup's key; pass a writable --identity-file");
+        }
+    }
+    Ok(())
 }

@@ -13,6 +13,9 @@ Otherwise it closes these IDs:
 
 Repeat the command to open a further --id-prefix, or to set another --cutoff-ms.
 
+It fails before any change if the witnesses see a coordinator that serves, if a member of a replicated
+store runs, or if --id-prefix overlaps one that clients may have used since an earlier recovery.
+
 The store may be a fork, whose last records another copy has answered differently. So the command
 discards each coordinator's last sessions and reservations, unless the store is known to be merely
 older. `store backup --config` records that for an idle store, and a witness knows it for its last
@@ -22,7 +25,7 @@ It needs a quorum of the store's witnesses, and one of the latest list that any 
 the current store.witnesses and not those of a backup. If either quorum is lost for good, or the two
 lists share too few witnesses, stop every witness that is not configured, for good, and add
 --replace-witnesses. The cutoff is then the present. A replaced witness that returns still accepts
-the old store.";
+the old store, so give the new coordinators other TLS keys, and have the children revoke the old ones.";
 
 pub(super) const BACKUP: &str = "\
 It writes every record that was durable at its start, and a stopped coordinator cannot start meanwhile.

@@ -2,10 +2,12 @@
 
 mod channels;
 mod coordinators;
+mod directories;
 mod encryption;
 mod export;
 mod help;
 mod lifecycle;
+mod recovery;
 mod relocation;
 mod replication;
 mod reversion;
@@ -18,14 +20,19 @@ use nestsig_backup::{
     BackupInput, BackupOutput, BackupSource, create_backup, create_incremental_backup,
     import_backup, restore_backup, restore_partial_backup, verify_backups,
 };
-use nestsig_chain::compute_quorum_size;
+use nestsig_chain::{SETTINGS_KEY, Settings, compute_quorum_size};
 use nestsig_config::{CoordinatorConfig, StoreConfig};
 use nestsig_raft::is_replicated_store;
 use nestsig_server::record_keys::RecordKeys;
+use nestsig_server::recovery_checks::decode_settings;
+use nestsig_server::store_paths::{LOST_SUFFIX, MOVED_SUFFIX, RESTORED_SUFFIX};
 use nestsig_server::store_settings::{build_encrypted_postgres_config, create_admin_client};
 use nestsig_server::store_witnesses::collect_checkpoints;
 use nestsig_store::Entry;
 use nestsig_store_postgres::PostgresConfig;
+use nestsig_store_rocksdb::checkpoint::StoreView;
+use nestsig_store_rocksdb::directory::list_incomplete_restores;
+use nestsig_store_rocksdb::watermark::WATERMARK_FILE_NAME;
 
 pub(crate) use self::encryption::EncryptionOptions;
 pub(crate) use self::lifecycle::{create_embedded_store, create_store};
@@ -43,7 +50,7 @@ pub(crate) enum Command {
     /// Continue with a store that may lack confirmed records. Stop the coordinators first, and leave the
     /// store's witnesses running. From a member of a replicated store, it creates a new replicated store.
     #[command(after_long_help = help::RECOVER)]
-    Recover(lifecycle::RecoverArguments),
+    Recover(recovery::RecoverArguments),
     /// Give a stopped coordinator of an earlier release its store witnesses. It can be repeated.
     Upgrade(upgrade::Arguments),
     /// Write the records of a running or stopped coordinator to a new encrypted file.
@@ -54,8 +61,8 @@ pub(crate) enum Command {
     /// Create a store from a backup. Sessions recorded after the backup are lost.
     #[command(after_long_help = help::RESTORE)]
     Restore(RestoreArguments),
-    /// Replace a stopped coordinator's lost store by a backup, and run `recover` on that. The previous
-    /// directory is kept as DIRECTORY.lost. A repeat completes an interrupted run, and otherwise changes nothing.
+    /// Restore a backup, run `recover` on it, and put it in place of a stopped coordinator's lost store, which is
+    /// kept as DIRECTORY.lost. While that exists, a repeat changes nothing, and fails if its arguments differ.
     Revert(reversion::Arguments),
     /// Move a stopped coordinator's store to another volume, and leave a symbolic link. It can be repeated.
     Move(relocation::Arguments),
@@ -140,7 +147,7 @@ pub(crate) struct RestoreArguments {
     /// A private file with the connection string of the PostgreSQL database to insert into.
     #[arg(long, value_name = "FILE", group = "destination")]
     postgres_url_file: Option<PathBuf>,
-    /// The PEM file of the CA that issued the PostgreSQL server's certificate.
+    /// The PEM file of the CA that issued the PostgreSQL server's certificate [default: store.ca_certificate of --config].
     #[arg(long, value_name = "FILE", conflicts_with = "directory")]
     postgres_ca_certificate: Option<PathBuf>,
     /// The configuration of a coordinator of that database, whose key encrypts the signatures there.
@@ -157,7 +164,7 @@ pub(crate) struct RestoreArguments {
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Init { config } => lifecycle::create_store(&config),
-        Command::Recover(arguments) => lifecycle::accept_loss(arguments),
+        Command::Recover(arguments) => recovery::accept_loss(&arguments),
         Command::Upgrade(arguments) => upgrade::upgrade_store(arguments),
         Command::Backup(arguments) => run_backup(&arguments),
         Command::Verify(input) => {
@@ -234,21 +241,29 @@ fn run_backup(arguments: &BackupArguments) -> Result<()> {
 /// Returns the store's directory, and the entries beside it that `move` and `revert` create.
 pub(crate) fn list_store_paths(store: &StoreConfig) -> Result<Vec<PathBuf>> {
     let directory = lifecycle::get_local_directory(store)?;
-    let suffixes = reversion::SUFFIXES.into_iter().chain([relocation::MOVED_SUFFIX]);
-    Ok(suffixes
+    Ok([LOST_SUFFIX, RESTORED_SUFFIX, MOVED_SUFFIX]
+        .into_iter()
         .map(|suffix| directory.with_added_extension(suffix))
         .chain([directory.clone()])
         .collect())
 }
 
-/// Writes a full backup of the store that `config_path` names.
+/// Returns whether `directory` holds a store, its remains, or an unfinished copy.
+pub(crate) fn has_store_files(directory: &Path) -> bool {
+    let names = [WATERMARK_FILE_NAME, "CURRENT", relocation::ORIGIN_FILE_NAME];
+    names.iter().any(|name| directory.join(name).is_file())
+        || list_incomplete_restores(directory).is_ok_and(|paths| !paths.is_empty())
+}
+
+/// Writes a full backup of the store that `config_path` names. `earlier_backup` is the one that it succeeds.
 pub(crate) fn back_up_records(
     config_path: &Path,
     output_path: &Path,
     encryption: &EncryptionOptions,
+    earlier_backup: Option<&Path>,
 ) -> Result<()> {
     let source = wait_for_current_directory(config_path)?;
-    let identity_file = encryption.prepare_identity_file(config_path, None)?;
+    let identity_file = encryption.prepare_identity_file(config_path, earlier_backup)?;
     create_backup(source, BackupOutput { path: output_path.into(), identity_file })?;
     Ok(())
 }
@@ -301,6 +316,20 @@ async fn wait_for_current_directory(config_path: &Path) -> Result<BackupSource> 
     Ok(BackupSource { directory, witnessed, quorum_size, is_owner_required: member_id.is_some() })
 }
 
+/// Returns the settings of the local store, unless it cannot be opened or the witnesses contradict it.
+#[tokio::main(flavor = "current_thread")]
+async fn read_current_settings(config: &CoordinatorConfig) -> Result<Option<Settings>> {
+    let mut source = BackupSource::from(&lifecycle::get_local_directory(&config.store)?);
+    // A stopped member may lag.
+    if matches!(config.store, StoreConfig::Embedded { .. }) {
+        source.witnessed = collect_checkpoints(config).await?;
+        source.quorum_size = compute_quorum_size(config.store.get_witnesses().len());
+    }
+    let view = source.open_checked_view(StoreView::open)?;
+    view.get_damage().map_or(Ok(()), Err)?;
+    Ok(decode_settings(view.get_record(SETTINGS_KEY)?))
+}
+
 fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let includes_unverified_results = arguments.include_unverified_results;
     let input = BackupInput { includes_unverified_results, ..arguments.input.into() };
@@ -323,7 +352,11 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
             config.ca_certificate = arguments.postgres_ca_certificate;
             match &arguments.config {
                 Some(path) => {
-                    let record_keys = RecordKeys::load(&CoordinatorConfig::load(path)?, path)?;
+                    let coordinator = CoordinatorConfig::load(path)?;
+                    if let StoreConfig::Postgres { ca_certificate, .. } = &coordinator.store {
+                        config.ca_certificate = config.ca_certificate.or(ca_certificate.clone());
+                    }
+                    let record_keys = RecordKeys::load(&coordinator, path)?;
                     record_keys.save_current_key()?;
                     config.cipher = record_keys.create_cipher();
                 }
@@ -331,6 +364,7 @@ fn run_restore(arguments: RestoreArguments) -> Result<()> {
                     "without --config, PostgreSQL holds these signatures unencrypted, also after their erasure",
                 ),
             }
+            config.check_settings()?.into_iter().for_each(print_warning);
             import_into_postgres(input, config)?
         }
     };
