@@ -7,6 +7,8 @@ including those that clients have erased since.
 
 **Cause** For PostgreSQL, `save_records` in `backup_set/mod.rs` returns before it excludes any store directory. The manual never says to delete the former one.
 
-**Fix** **Open.** Omit every directory that has a store's watermark file, with a warning. End the migration with the deletion of the former store.
+**Fix** An archive [omits every directory that has a store's files](commands-bypass-configured-protection.md), whatever the configuration names.
 
-**Tests** `test_archive_contains_migrated_store` is expected to fail.
+**Cost** None known.
+
+**Tests** `test_archive_contains_migrated_store`.

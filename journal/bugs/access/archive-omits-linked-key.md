@@ -7,6 +7,9 @@ After the machine's loss the restored coordinator cannot start, and a new key ne
 
 **Cause** `write_archive` in `backup_set/archive.rs` stores a link as a link, and `save_records` lists only the history of trees and `record.keys` as external files.
 
-**Fix** **Open.** Add every file that the configuration names, and whose target is outside the directory, to `NAME.external`. Or name each omitted file in a warning.
+**Fix** An external audit key is below `NAME.external`, and a warning names every other link that leaves the directory. Following all links was rejected,
+since a secret may be kept off the node's disk on purpose. TLS files at a configured path outside the directory are still omitted; the CA can replace them.
 
-**Tests** `test_archive_omits_linked_key` is expected to fail.
+**Cost** The unencrypted archive has the audit key wherever that is kept.
+
+**Tests** `test_archive_omits_linked_key`.

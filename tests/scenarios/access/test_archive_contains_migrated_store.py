@@ -9,7 +9,7 @@ import shutil
 from pathlib import Path
 
 from support.api import sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.commands import run_setup_command
 from support.config import get_config_path, get_store_directory
 from support.postgres import configure_store, start_cluster, start_server
@@ -18,7 +18,6 @@ from support.recovery import create_backup, recover_store
 from support.store_witnesses import start_processes
 
 
-@known_issue
 def test_archive_contains_migrated_store() -> None:
     with start_cluster() as (cluster, root, stack):
         [coordinator] = cluster.find_processes("coordinator")

@@ -10,13 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
 from support.config import get_config_path, replace_text
 
 
-@known_issue
 @pytest.mark.parametrize("location", ["link", "path"])
 def test_archive_omits_linked_key(location: str) -> None:
     with create_two_signer_cluster() as cluster:
