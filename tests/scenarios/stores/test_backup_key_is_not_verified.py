@@ -17,6 +17,7 @@ def test_verify_accepts_other_identity_file():
         key_path = backup_path.with_name("backup.key")
         earlier_key_path = key_path.rename(key_path.with_name("earlier.key"))
         backup_path.unlink()
+        key_path.with_name("backup.key.used").unlink()
         create_backup(coordinator)  # This creates another key.
         if IS_CONTROL:
             key_path.unlink()
