@@ -36,7 +36,7 @@ def rotate_key(cluster: Cluster, coordinator: dict) -> Path:
     previous_certificate = shutil.copy(directory / "tls.crt", root / f"{directory.name}-old.crt")
     for command in (
         f"certificate request --dir {directory} --new-key",
-        f"ca issue --dir {root}/ca --name coordinator --host 127.0.0.1 "
+        f"ca issue --dir {root}/ca --name coordinator --host 127.0.0.1 --host localhost "
         f"--request {directory}/tls.csr --output {certificate}",
         f"certificate install --dir {directory} --certificate {certificate}",
     ):

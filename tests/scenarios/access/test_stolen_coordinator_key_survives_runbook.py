@@ -55,6 +55,8 @@ def test_stolen_coordinator_key_survives_runbook():
             coordinator["name"],
             "--host",
             "127.0.0.1",
+            "--host",
+            "localhost",
             "--request",
             directory / "tls.csr",
             "--output",
