@@ -22,3 +22,9 @@ pub(crate) fn prepare_fork() {
 pub(crate) fn finish_fork() {
     GUARDS.set(None);
 }
+
+#[pyfunction]
+pub(crate) fn finish_fork_in_child() {
+    nestsig_channel::close_inherited_locks();
+    finish_fork();
+}

@@ -49,7 +49,7 @@ mod _native {
     use crate::connection::Connection;
     use crate::convert_error;
     #[pymodule_export]
-    use crate::fork::{finish_fork, prepare_fork};
+    use crate::fork::{finish_fork, finish_fork_in_child, prepare_fork};
     #[pymodule_export]
     use crate::request::RangeError;
     use crate::task::Output;

@@ -36,6 +36,7 @@ pub use messages::{
     PartialSignature, PublicNonce, SigningRequest, SigningResult,
 };
 pub use nestsig_bolt as bolt;
+pub use nestsig_sqlite::close_inherited_locks;
 pub use signer::{ChannelSigner, SignerOptions};
 pub use sqlite::SqliteStorage;
 pub use storage::{Storage, StorageError};

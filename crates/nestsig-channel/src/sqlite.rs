@@ -1,64 +1,65 @@
 //! A [`Storage`] in one SQLite file.
 
-use std::fs::OpenOptions;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use nestsig_client::delay_fork;
-use nestsig_sqlite::Database;
-use rusqlite::{Connection, ErrorCode};
+use nestsig_sqlite::{Access, Database, Error};
+use rusqlite::Connection;
 use tokio::sync::oneshot;
 
 use crate::{ChannelId, Storage, StorageError};
 
-/// The transaction takes the lock, and the connection keeps it. `secure_delete` overwrites the
-/// signatures of revoked commitments.
 const SCHEMA: &str = "
-    PRAGMA locking_mode = EXCLUSIVE;
-    PRAGMA secure_delete = ON;
-    BEGIN IMMEDIATE;
-    CREATE TABLE IF NOT EXISTS nestsig_channels (channel INTEGER PRIMARY KEY, record BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS nestsig_counter (id INTEGER PRIMARY KEY, value INTEGER NOT NULL);
-    INSERT OR IGNORE INTO nestsig_counter VALUES (0, 0);
-    COMMIT;";
+    CREATE TABLE nestsig_channels (channel INTEGER PRIMARY KEY, record BLOB NOT NULL);
+    CREATE TABLE nestsig_counter (id INTEGER PRIMARY KEY, value INTEGER NOT NULL);
+    INSERT INTO nestsig_counter VALUES (0, 0);";
+/// For how long the log may keep the signature of a revoked commitment.
+const LOG_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Runs a statement, and returns what delivers its result after the commit.
 type Job = Box<dyn FnOnce(&Connection) -> rusqlite::Result<Reply> + Send>;
 type Reply = Box<dyn FnOnce() + Send>;
-/// A job, and where the error of its batch goes.
-type QueuedJob = (Job, oneshot::Sender<String>);
+
+struct QueuedJob {
+    job: Job,
+    is_write: bool,
+    /// Receives the error of its batch.
+    error_sender: oneshot::Sender<String>,
+}
 
 /// One thread commits all waiting writes together, so concurrent channels share an `fsync`.
 ///
-/// The file is locked until the storage is dropped.
+/// Until the storage is dropped, no other SQLite connection can open the file, also in this process.
 pub struct SqliteStorage {
     /// `None` only during the drop.
     writer: Option<(mpsc::Sender<QueuedJob>, JoinHandle<()>)>,
 }
 
 impl SqliteStorage {
-    /// Opens the file `path`, or creates it with access for its owner only. It fails for a copy of
-    /// an open or crashed file that lacks its `-wal` file.
+    /// Opens the file `path`, or creates it with access for its owner only. It fails if the file
+    /// lacks a confirmed write, or was not closed and lacks its `-wal` or `-watermark` file.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
-        let path = path.as_ref();
-        let database = open_database(path).map_err(|error| {
-            match error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code) {
-                Some(ErrorCode::DatabaseBusy) => format!("{path:?} is in use by another signer"),
-                _ => format!("cannot open {path:?}: {error}"),
-            }
+        Self::open_with_log_lifetime(path.as_ref(), LOG_LIFETIME)
+    }
+
+    fn open_with_log_lifetime(path: &Path, lifetime: Duration) -> Result<Self, StorageError> {
+        let database = open_database(path).map_err(|error| match error {
+            Error::InUse => format!("{path:?} is in use by another signer"),
+            _ => format!("cannot open {path:?}: {error}"),
         })?;
         let (sender, receiver) = mpsc::channel();
         let thread = std::thread::Builder::new().name("nestsig-sqlite".into());
-        let thread = thread.spawn(move || commit_batches(database, &receiver))?;
+        let thread = thread.spawn(move || run_batches(database, &receiver, lifetime))?;
         Ok(Self { writer: Some((sender, thread)) })
     }
 
     async fn execute_job<T: Send + 'static>(
         &self,
+        is_write: bool,
         run_statement: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, StorageError> {
         let ((sender, receiver), (error_sender, error)) = (oneshot::channel(), oneshot::channel());
@@ -67,7 +68,7 @@ impl SqliteStorage {
             Ok(Box::new(move || drop(sender.send(value))))
         });
         if let Some((jobs, _)) = &self.writer {
-            drop(jobs.send((job, error_sender)));
+            drop(jobs.send(QueuedJob { job, is_write, error_sender }));
         }
         match receiver.await {
             Ok(value) => Ok(value),
@@ -85,46 +86,68 @@ impl Drop for SqliteStorage {
     }
 }
 
-fn open_database(path: &Path) -> Result<Database, StorageError> {
-    // An existing file is not opened here: closing any descriptor would drop the process's lock on it.
-    match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
-        Err(error) if error.kind() != std::io::ErrorKind::AlreadyExists => return Err(error.into()),
-        _ => {}
-    }
+fn open_database(path: &Path) -> Result<Database, Error> {
+    nestsig_sqlite::create_if_absent(path)?;
     let _guard = delay_fork();
-    Database::open(path, |connection| {
-        connection.busy_timeout(Duration::ZERO)?;
-        Ok(connection.execute_batch(SCHEMA)?)
-    })
+    let mut database = Database::open(path, Access::Exclusive)?;
+    // It overwrites the signatures of revoked commitments.
+    database.get_connection().pragma_update(None, "secure_delete", true)?;
+    if !database.get_connection().table_exists(None, "nestsig_channels")? {
+        let transaction = database.begin_transaction()?;
+        transaction.execute_batch(SCHEMA)?;
+        transaction.commit()?;
+    }
+    Ok(database)
 }
 
-fn commit_batches(mut database: Database, receiver: &mpsc::Receiver<QueuedJob>) {
-    while let Ok(first) = receiver.recv() {
-        let (jobs, error_senders): (Vec<_>, Vec<_>) =
-            std::iter::once(first).chain(receiver.try_iter()).unzip();
+fn run_batches(mut database: Database, receiver: &mpsc::Receiver<QueuedJob>, lifetime: Duration) {
+    let mut truncated_at = Instant::now();
+    loop {
+        let first = receiver.recv_timeout(lifetime.saturating_sub(truncated_at.elapsed()));
         let _guard = delay_fork();
-        match commit_batch(&mut database.connection, jobs) {
-            Ok(replies) => replies.into_iter().for_each(|reply| reply()),
-            Err(error) => {
-                error_senders.into_iter().for_each(|sender| drop(sender.send(error.to_string())));
-            }
+        match first {
+            Ok(first) => run_batch(&mut database, [first].into_iter().chain(receiver.try_iter())),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return drop(database),
+        }
+        if truncated_at.elapsed() >= lifetime {
+            // A failure loses nothing, and the next period repeats it.
+            let _ = database.truncate_log();
+            truncated_at = Instant::now();
         }
     }
-    let _guard = delay_fork();
-    drop(database);
 }
 
-fn commit_batch(connection: &mut Connection, jobs: Vec<Job>) -> rusqlite::Result<Vec<Reply>> {
-    let transaction = connection.transaction()?;
-    let replies = jobs.into_iter().map(|job| job(&transaction)).collect::<Result<_, _>>()?;
-    transaction.commit()?;
-    Ok(replies)
+fn run_batch(database: &mut Database, batch: impl Iterator<Item = QueuedJob>) {
+    let mut has_write = false;
+    let (jobs, error_senders): (Vec<_>, Vec<_>) = batch
+        .inspect(|job| has_write |= job.is_write)
+        .map(|job| (job.job, job.error_sender))
+        .unzip();
+    let run_jobs = |connection: &Connection| -> Result<Vec<Reply>, Error> {
+        jobs.into_iter().map(|job| Ok(job(connection)?)).collect()
+    };
+    // A read needs no disk space.
+    let result = if has_write {
+        database.begin_transaction().and_then(|transaction| {
+            let replies = run_jobs(&transaction)?;
+            transaction.commit().map(|()| replies)
+        })
+    } else {
+        run_jobs(database.get_connection())
+    };
+    match result {
+        Ok(replies) => replies.into_iter().for_each(|reply| reply()),
+        Err(error) => {
+            error_senders.into_iter().for_each(|sender| drop(sender.send(error.to_string())));
+        }
+    }
 }
 
 #[async_trait]
 impl Storage for SqliteStorage {
     async fn load_records(&self) -> Result<Vec<(ChannelId, Vec<u8>)>, StorageError> {
-        self.execute_job(|connection| {
+        self.execute_job(false, |connection| {
             let mut statement =
                 connection.prepare("SELECT channel, record FROM nestsig_channels")?;
             statement.query_map([], |row| row.try_into())?.collect()
@@ -137,7 +160,7 @@ impl Storage for SqliteStorage {
         channel: ChannelId,
         record: Option<Vec<u8>>,
     ) -> Result<(), StorageError> {
-        let job = self.execute_job(move |connection| match record {
+        let job = self.execute_job(true, move |connection| match record {
             Some(record) => connection
                 .prepare_cached(
                     "INSERT INTO nestsig_channels VALUES (?1, ?2) \
@@ -150,7 +173,7 @@ impl Storage for SqliteStorage {
     }
 
     async fn increment_counter(&self, min_value: u32) -> Result<u64, StorageError> {
-        let job = self.execute_job(move |connection| {
+        let job = self.execute_job(true, move |connection| {
             connection
                 .prepare_cached(
                     "UPDATE nestsig_counter SET value = max(value, ?) + 1 RETURNING value - 1",
@@ -164,6 +187,7 @@ impl Storage for SqliteStorage {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
+    use std::path::PathBuf;
 
     use futures::future::try_join_all;
 
@@ -206,12 +230,30 @@ mod tests {
             assert!(error.to_string().contains("copy.db-wal"), "{error}");
         }
         copy_file("channels.db-wal", "copy.db-wal");
+        copy_file("channels.db-watermark", "copy.db-watermark");
         std::os::unix::fs::symlink(get_path("copy.db"), get_path("link.db")).unwrap();
         drop(storage);
         copy_file("channels.db", "closed.db");
         for name in ["link.db", "closed.db"] {
             let storage = SqliteStorage::open(get_path(name)).unwrap();
             assert_eq!(storage.load_records().await.unwrap(), [(7, vec![1])]);
+        }
+    }
+
+    #[tokio::test]
+    async fn replaced_record_leaves_the_files_of_an_idle_storage() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("channels.db");
+        let storage = SqliteStorage::open_with_log_lifetime(&path, Duration::from_secs(1)).unwrap();
+        storage.write_record(7, Some(b"revoked signature".into())).await.unwrap();
+        storage.write_record(7, Some(vec![1])).await.unwrap();
+        let has_revoked_bytes = |path: PathBuf| {
+            std::fs::read(path).unwrap().windows(7).any(|window| window == b"revoked")
+        };
+        let started_at = Instant::now();
+        while [path.with_extension("db-wal"), path.clone()].into_iter().any(has_revoked_bytes) {
+            assert!(started_at.elapsed() < Duration::from_secs(60), "the bytes stay");
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
 

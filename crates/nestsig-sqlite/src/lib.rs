@@ -1,119 +1,234 @@
-//! Opens a SQLite file only together with its write-ahead log.
+//! Opens a SQLite file only if it has every commit that was confirmed.
 //!
-//! While a database is open, and after a crash, its latest commits are only in `FILE-wal`. SQLite
-//! opens a copy of `FILE` alone without an error, as an older state. So an open database has a marker
-//! table in the main file, and a marker without a log is refused.
+//! SQLite itself opens an older state without an error: a file without its write-ahead log, a log
+//! with a damaged frame, or a file and a log that were copied at different times. So every commit
+//! updates two values, which the next start verifies:
+//!
+//! - A count, which is also synced to `FILE-watermark`. It shows that the last commits are missing.
+//! - A digest of all rows. It shows that earlier ones are missing. Its table exists from the first
+//!   write until the database is closed, so a closed `FILE` is valid alone.
+//!
+//! Opening writes nothing, so a database on a full disk can be read.
 
+mod digest;
+mod error;
+mod lock;
+#[cfg(test)]
+mod tests;
+mod watermark;
+
+use std::fs::OpenOptions;
+use std::io::ErrorKind;
+use std::ops::Deref;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags};
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
+use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 
-const MARKER_TABLE: &str = "nestsig_is_open";
+use crate::digest::MARKER_TABLE;
+pub use crate::error::Error;
+use crate::lock::Lock;
+pub use crate::lock::{Access, close_inherited_locks};
+use crate::watermark::Watermark;
 
-/// Why a database cannot be opened.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The main file was separated from the log at this path.
-    #[error(
-        "it was not closed, so its latest writes are in {0:?}, which is missing or empty. Copy that \
-         file too. If it is lost, or another program has merged it, accept the state with the SQL \
-         statement `DROP TABLE {MARKER_TABLE}`"
-    )]
-    MissingLog(PathBuf),
-    /// The path cannot be resolved.
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
-    /// SQLite has failed.
-    #[error(transparent)]
-    Sqlite(#[from] rusqlite::Error),
+const LOG_SUFFIX: &str = "-wal";
+const WATERMARK_SUFFIX: &str = "-watermark";
+const COUNT_TABLE: &str = "nestsig_commits";
+
+type Result<T, E = Error> = std::result::Result<T, E>;
+
+fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut path = path.as_os_str().to_owned();
+    path.push(suffix);
+    path.into()
 }
 
-/// The only writer of a database. Dropping it removes the marker.
-pub struct Database {
-    /// In WAL mode, with every commit synced.
-    pub connection: Connection,
-}
-
-impl Database {
-    /// Opens the existing file `path`. `prepare` runs first, and must exclude other writers.
-    pub fn open<E: From<Error>>(
-        path: &Path,
-        prepare: impl FnOnce(&Connection) -> Result<(), E>,
-    ) -> Result<Self, E> {
-        // SQLite keeps the log beside the target of a link, and reads `:memory:` as no file.
-        let path = path.canonicalize().map_err(Error::from)?;
-        let mut log_path = path.clone().into_os_string();
-        log_path.push("-wal");
-        // Any reader creates an empty log. That of a writer has at least the marker's commit.
-        let has_log = std::fs::metadata(&log_path).is_ok_and(|metadata| metadata.len() > 0);
-        let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)
-            .map_err(Error::from)?;
-        prepare(&connection)?;
-        if !has_log && connection.table_exists(None, MARKER_TABLE).map_err(Error::from)? {
-            return Err(Error::MissingLog(log_path.into()).into());
-        }
-        write_marker(&connection).map_err(Error::from)?;
-        Ok(Self { connection })
+/// Fails if `path` is absent although its log or its watermark exists. Call it before creating `path`.
+pub fn check_no_remnants(path: &Path) -> Result<()> {
+    let remnants = [LOG_SUFFIX, WATERMARK_SUFFIX].map(|suffix| append_suffix(path, suffix));
+    match remnants.into_iter().find(|remnant| remnant.exists() && !path.exists()) {
+        Some(remnant) => Err(Error::MissingMainFile(remnant)),
+        None => Ok(()),
     }
 }
 
-fn write_marker(connection: &Connection) -> rusqlite::Result<()> {
-    let result = connection.execute_batch(&format!(
-        "PRAGMA journal_mode = WAL;
-        PRAGMA synchronous = FULL;
-        CREATE TABLE IF NOT EXISTS {MARKER_TABLE} (unused);
-        PRAGMA wal_checkpoint(FULL);"
-    ));
-    // A full disk must not withhold the stored signatures of a force close.
-    result.or_else(|error| match error.sqlite_error_code() {
-        Some(ErrorCode::DiskFull) => Ok(()),
-        _ => Err(error),
-    })
+/// Creates an empty database with access for its owner only, unless `path` exists.
+pub fn create_if_absent(path: &Path) -> Result<()> {
+    check_no_remnants(path)?;
+    match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// The only writer of a database.
+pub struct Database {
+    connection: Connection,
+    path: PathBuf,
+    /// `None` until the first write.
+    writer: Option<Writer>,
+    /// Dropped after `connection`.
+    lock: Lock,
+}
+
+struct Writer {
+    watermark: Watermark,
+    /// The files that must still have their names for a commit to be found again.
+    inodes: [(PathBuf, u64); 3],
+    /// That for which the digest's triggers were created.
+    schema_version: i32,
+}
+
+impl Database {
+    /// Locks and verifies the existing file `path`. A refused file and its log stay as they are.
+    pub fn open(path: &Path, access: Access) -> Result<Self> {
+        // SQLite keeps the log beside the target of a link, and reads `:memory:` as no file.
+        let path = path.canonicalize()?;
+        let lock = Lock::acquire(&path, access)?;
+        let has_log = append_suffix(&path, LOG_SUFFIX).metadata().is_ok_and(|log| log.len() > 0);
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE;
+        let connection = match access {
+            Access::WithReaders => Connection::open_with_flags(&path, flags)?,
+            Access::Exclusive => {
+                // SQLite's own lock would conflict with `lock`.
+                let connection = Connection::open_with_flags_and_vfs(&path, flags, "unix-none")?;
+                connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+                connection
+            }
+        };
+        connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        connection.pragma_update(None, "synchronous", "FULL")?;
+        digest::register_function(&connection)?;
+        verify_state(&connection, &path, has_log)?;
+        Ok(Self { connection, path, writer: None, lock })
+    }
+
+    /// Returns the connection, for reads and pragmas. Every write needs [`Self::begin_transaction`].
+    pub fn get_connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    /// Starts a write transaction, which may also change the schema.
+    pub fn begin_transaction(&mut self) -> Result<Transaction<'_>> {
+        let writer = match self.writer.take() {
+            Some(writer) => writer,
+            None => self.prepare_writes()?,
+        };
+        let writer = self.writer.insert(writer);
+        let inner = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        Ok(Transaction { inner, writer })
+    }
+
+    /// Moves the log's commits into the main file and empties it, which removes replaced rows.
+    pub fn truncate_log(&self) -> Result<()> {
+        let query = "PRAGMA wal_checkpoint(TRUNCATE)";
+        let is_busy: bool = self.connection.query_one(query, [], |row| row.get(0))?;
+        if is_busy { Err(Error::BlockedByReader) } else { Ok(()) }
+    }
+
+    /// Creates the watermark, and then puts the marker, which requires it, into the main file.
+    fn prepare_writes(&mut self) -> Result<Writer> {
+        let watermark_path = append_suffix(&self.path, WATERMARK_SUFFIX);
+        let watermark = Watermark::create(&watermark_path, read_commit_count(&self.connection)?)?;
+        self.connection.pragma_update(None, "journal_mode", "WAL")?;
+        let transaction = self.connection.transaction()?;
+        transaction.execute_batch(&format!(
+            "CREATE TABLE IF NOT EXISTS {COUNT_TABLE} (id INTEGER PRIMARY KEY, count INTEGER NOT NULL);
+            INSERT OR IGNORE INTO {COUNT_TABLE} VALUES (0, 0);"
+        ))?;
+        digest::track_rows(&transaction)?;
+        let schema_version = read_schema_version(&transaction)?;
+        transaction.commit()?;
+        self.truncate_log()?;
+        let read_inode = |path: PathBuf| path.metadata().map(|metadata| (path, metadata.ino()));
+        let inodes = [
+            (self.path.clone(), self.lock.get_inode()),
+            read_inode(append_suffix(&self.path, LOG_SUFFIX))?,
+            read_inode(watermark_path)?,
+        ];
+        Ok(Writer { watermark, inodes, schema_version })
+    }
 }
 
 impl Drop for Database {
     fn drop(&mut self) {
-        let result = self.connection.execute(&format!("DROP TABLE IF EXISTS {MARKER_TABLE}"), []);
-        if result.is_err() {
-            // The marker stays, so the log must stay too.
-            let option = rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
-            let _ = self.connection.set_db_config(option, true);
+        // While the marker stays, the log must stay too.
+        if self.connection.execute(&format!("DROP TABLE IF EXISTS {MARKER_TABLE}"), []).is_ok() {
+            let _ = self.connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false);
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// Dropping it discards its writes.
+pub struct Transaction<'a> {
+    inner: rusqlite::Transaction<'a>,
+    writer: &'a mut Writer,
+}
 
-    fn open_database(path: &Path, pragmas: &str) -> Result<Database, Error> {
-        Database::open(path, |connection| Ok(connection.execute_batch(pragmas)?))
+impl Deref for Transaction<'_> {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.inner
     }
+}
 
-    #[test]
-    fn statement_in_the_error_accepts_a_file_without_its_log() {
-        let directory = tempfile::tempdir().unwrap();
-        let [path, copy_path] = ["a.db", "b.db"].map(|name| directory.path().join(name));
-        std::fs::write(&path, "").unwrap();
-        let _database = open_database(&path, "").unwrap();
-        std::fs::copy(&path, &copy_path).unwrap();
-        let error = open_database(&copy_path, "").err().unwrap().to_string();
-        let statement = error.split('`').nth(1).unwrap();
-        Connection::open(&copy_path).unwrap().execute_batch(statement).unwrap();
-        open_database(&copy_path, "").unwrap();
+impl Transaction<'_> {
+    /// After success, a later start has these writes or is refused. After an error, it may have them.
+    pub fn commit(self) -> Result<()> {
+        let Self { inner, writer } = self;
+        let mut schema_version = read_schema_version(&inner)?;
+        if schema_version != writer.schema_version {
+            digest::track_rows(&inner)?;
+            schema_version = read_schema_version(&inner)?;
+        }
+        let query = format!("UPDATE {COUNT_TABLE} SET count = count + 1 RETURNING count");
+        let count = inner.prepare_cached(&query)?.query_one([], |row| row.get(0))?;
+        inner.commit()?;
+        writer.schema_version = schema_version;
+        writer.watermark.write_count(count)?;
+        for (path, inode) in &writer.inodes {
+            if !path.metadata().is_ok_and(|metadata| metadata.ino() == *inode) {
+                return Err(Error::Unlinked(path.clone()));
+            }
+        }
+        Ok(())
     }
+}
 
-    #[test]
-    fn database_opens_without_space_for_the_marker_and_after_a_failed_removal() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let pragmas = "PRAGMA journal_mode = WAL; PRAGMA max_page_count = 1";
-        let database = open_database(file.path(), pragmas).unwrap();
-        assert!(!database.connection.table_exists(None, MARKER_TABLE).unwrap());
-        drop(database);
+fn read_schema_version(connection: &Connection) -> rusqlite::Result<i32> {
+    connection.prepare_cached("PRAGMA schema_version")?.query_one([], |row| row.get(0))
+}
 
-        let database = open_database(file.path(), "").unwrap();
-        database.connection.execute_batch("PRAGMA query_only = ON").unwrap();
-        drop(database);
-        open_database(file.path(), "").unwrap();
+fn read_commit_count(connection: &Connection) -> rusqlite::Result<i64> {
+    if !connection.table_exists(None, COUNT_TABLE)? {
+        return Ok(0);
     }
+    connection.query_one(&format!("SELECT count FROM {COUNT_TABLE}"), [], |row| row.get(0))
+}
+
+fn verify_state(connection: &Connection, path: &Path, has_log: bool) -> Result<()> {
+    let watermark_path = append_suffix(path, WATERMARK_SUFFIX);
+    let log_path = append_suffix(path, LOG_SUFFIX);
+    let (count, watermark) = (read_commit_count(connection)?, Watermark::read(&watermark_path)?);
+    let cause = match (watermark, digest::read_stored_digest(connection)?) {
+        (Some(expected), _) if count < expected => format!(
+            "it has {count} commits, expected {expected}. It is an old copy, or {log_path:?} is \
+             missing or damaged"
+        ),
+        (None, Some(_)) => {
+            format!("it was not closed, so it needs both {log_path:?} and {watermark_path:?}")
+        }
+        (_, Some(expected)) if digest::compute_digest(connection)? != expected => format!(
+            "its rows do not have their stored digest. It is damaged, or it and {log_path:?} were \
+             copied during writes"
+        ),
+        // The marker of ceed05a4 has no digest. Its log had at least the marker's commit.
+        (_, None) if !has_log && connection.table_exists(None, MARKER_TABLE)? => {
+            format!("it was not closed, so it needs {log_path:?}, which is missing or empty")
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::Outdated { cause, watermark_path })
 }

@@ -12,7 +12,7 @@ def register_fork_hooks() -> None:
     os.register_at_fork(
         before=_native.prepare_fork,
         after_in_parent=_native.finish_fork,
-        after_in_child=_native.finish_fork,
+        after_in_child=_native.finish_fork_in_child,
     )
     # The hooks that are registered last run first before a fork, and last after it.
     os.register_at_fork(

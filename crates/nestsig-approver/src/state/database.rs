@@ -3,15 +3,15 @@
 //! Its clock counts the milliseconds that approvers have measured on their monotonic clocks. No date
 //! is stored, so the system time has no effect, and time that nobody measured only delays spending.
 
-use std::fs::{File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_config::files;
+use nestsig_sqlite::{Access, Transaction};
 use rusqlite::types::Type;
-use rusqlite::{Connection, OpenFlags, OptionalExtension, Row, Transaction, TransactionBehavior};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Row};
 use serde::Serialize;
 
 use super::format_1::FundingRecord;
@@ -49,8 +49,7 @@ pub fn create_state(path: &Path) -> Result<()> {
     connection.execute_batch(SCHEMA)?;
     let bytes = connection.serialize(rusqlite::MAIN_DB)?;
     // SQLite would apply the log of a deleted state to the new one.
-    let log_path = format!("{}-wal", files::resolve_file(path)?.display());
-    ensure!(!Path::new(&log_path).try_exists()?, "state_file: {log_path} exists");
+    nestsig_sqlite::check_no_remnants(&files::resolve_file(path)?).context("state_file")?;
     Ok(files::create_secret_file(path, &*bytes)?)
 }
 
@@ -88,11 +87,11 @@ fn read_pragma(connection: &Connection, name: &str) -> rusqlite::Result<i32> {
 }
 
 /// Rewrites the records of format 1, in one transaction.
-fn upgrade_format(connection: &mut Connection) -> Result<()> {
-    if read_pragma(connection, "user_version")? == FORMAT_VERSION {
+fn upgrade_format(file: &mut nestsig_sqlite::Database) -> Result<()> {
+    if read_pragma(file.get_connection(), "user_version")? == FORMAT_VERSION {
         return Ok(());
     }
-    let transaction = connection.transaction()?;
+    let transaction = file.begin_transaction()?;
     let row_ids = transaction
         .prepare("SELECT rowid FROM fundings")?
         .query_map([], |row| row.get(0))?
@@ -139,8 +138,6 @@ fn read_totals(connection: &Connection) -> rusqlite::Result<(Usage, i64)> {
 
 pub(super) struct Database {
     file: nestsig_sqlite::Database,
-    /// Dropped after `file`, since closing any descriptor of the file releases SQLite's locks.
-    _lock: File,
     opened_at: Instant,
     initial_clock_ms: i64,
 }
@@ -149,28 +146,27 @@ impl Database {
     /// Fails while another approver has the file, under any path.
     pub(super) fn open(path: &Path) -> Result<Self> {
         check_existence(path)?;
-        let lock = File::open(path)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => {
-                bail!("it is in use; one approver serves all replicas of a signer")
+        // Each name would have a write-ahead log of its own.
+        let link_count = path.metadata()?.nlink();
+        ensure!(link_count == 1, "it has {link_count} hard links, expected 1");
+        let mut file = match nestsig_sqlite::Database::open(path, Access::WithReaders) {
+            Err(error @ nestsig_sqlite::Error::InUse) => {
+                bail!("{error}; one approver serves all replicas of a signer")
             }
             result => result?,
-        }
-        // Each name would have a write-ahead log of its own.
-        let link_count = lock.metadata()?.nlink();
-        ensure!(link_count == 1, "it has {link_count} hard links, expected 1");
-        let mut file = nestsig_sqlite::Database::open(path, check_format)?;
-        file.connection.pragma_update(None, "cache_size", -131_072)?;
-        upgrade_format(&mut file.connection).context("cannot convert format 1")?;
-        let initial_clock_ms = read_totals(&file.connection)?.1;
-        Ok(Self { file, _lock: lock, opened_at: Instant::now(), initial_clock_ms })
+        };
+        let connection = file.get_connection();
+        check_format(connection)?;
+        connection.pragma_update(None, "cache_size", -131_072)?;
+        upgrade_format(&mut file).context("cannot convert format 1")?;
+        let initial_clock_ms = read_totals(file.get_connection())?.1;
+        Ok(Self { file, opened_at: Instant::now(), initial_clock_ms })
     }
 
     /// Starts a transaction, in which the charges of over 24 hours ago are deleted.
-    pub(super) fn begin_batch(&mut self) -> rusqlite::Result<Batch<'_>> {
+    pub(super) fn begin_batch(&mut self) -> Result<Batch<'_>> {
         let now_ms = self.initial_clock_ms + self.opened_at.elapsed().as_millis() as i64;
-        let transaction =
-            self.file.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let transaction = self.file.begin_transaction()?;
         let mut usage = read_totals(&transaction)?.0;
         let query = "DELETE FROM charges WHERE expires_at_ms < ? RETURNING *";
         for expired in transaction.prepare_cached(query)?.query_map([now_ms], read_amounts)? {
@@ -265,7 +261,7 @@ impl Batch<'_> {
         self.transaction.prepare_cached(query)?.execute((key.0, record)).map(drop)
     }
 
-    pub(super) fn commit_writes(self) -> rusqlite::Result<()> {
+    pub(super) fn commit_writes(self) -> Result<()> {
         let [wallet_sat, channels_sat, funding_sat] = encode_amounts(self.usage.amounts);
         let values = (
             wallet_sat,
@@ -276,6 +272,6 @@ impl Batch<'_> {
         );
         let query = "UPDATE totals SET wallet_sat = ?, channels_sat = ?, funding_sat = ?, funding_count = ?, clock_ms = ?";
         self.transaction.prepare_cached(query)?.execute(values)?;
-        self.transaction.commit()
+        Ok(self.transaction.commit()?)
     }
 }

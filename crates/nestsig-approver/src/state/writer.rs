@@ -95,7 +95,7 @@ fn run_jobs(mut database: Database, receiver: &mpsc::Receiver<Option<Job>>) {
     }
 }
 
-fn commit_jobs(database: &mut Database, jobs: &[Job]) -> rusqlite::Result<Vec<Verdict>> {
+fn commit_jobs(database: &mut Database, jobs: &[Job]) -> Result<Vec<Verdict>> {
     let mut batch = database.begin_batch()?;
     let verdicts = jobs.iter().map(|job| {
         match apply_operation(&mut batch, &job.operation, job.limits)

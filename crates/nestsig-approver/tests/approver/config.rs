@@ -86,6 +86,8 @@ async fn copy_of_an_open_state_is_refused_without_its_log() {
     copy.read_usage();
     assert_start_fails(&copy, "state.db-wal");
     copy_file("state.db-wal");
+    assert_start_fails(&copy, "state.db-watermark");
+    copy_file("state.db-watermark");
     copy.restart_approver();
     assert_eq!(copy.read_usage()["funding_count"], 1);
 }

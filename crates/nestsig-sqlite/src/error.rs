@@ -1,0 +1,28 @@
+//! The crate's error type.
+
+use std::path::PathBuf;
+
+use crate::digest::MARKER_TABLE;
+
+/// Why a database cannot be opened or written.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum Error {
+    #[error("it is in use")]
+    InUse,
+    #[error(
+        "{cause}. If the current files are lost, you can accept a state that may be outdated: \
+         delete {watermark_path:?}, and run the SQL statement `DROP TABLE IF EXISTS {MARKER_TABLE}`"
+    )]
+    Outdated { cause: String, watermark_path: PathBuf },
+    #[error("it is missing, but {0:?} exists. Restore it, or delete that file to start empty")]
+    MissingMainFile(PathBuf),
+    #[error("{0:?} was deleted or replaced while the database was open")]
+    Unlinked(PathBuf),
+    #[error("another program's read transaction blocks a checkpoint")]
+    BlockedByReader,
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Sqlite(#[from] rusqlite::Error),
+}
