@@ -18,7 +18,9 @@ reconnection force-closed a healthy channel. `ChannelSigner` keeps those rules i
 
 An update has four synced writes and two round trips. It erases both sessions, so it has one call more than `nestsig bench --channel-updates` sends.
 The types prove that the signer has stored the next commitment. They cannot prove that the node has stored its own state before `revoke`.
-`secure_delete` clears revoked signatures from SQLite's main file, but its log keeps them until it wraps around or is closed.
+No signer can: a node that has stored its state and one that has not make the same calls. Keeping the previous signature until a later call would only
+move that call's precondition, and would leave a revoked commitment publishable on every idle channel.
+`secure_delete` clears revoked signatures from SQLite's main file, and its log is truncated every minute.
 
 ## Measurements
 

@@ -69,6 +69,7 @@ enum Call {
         sighash: [u8; 32],
     },
     ListChannels,
+    RepeatErasures,
     RemoveChannel {
         channel: ChannelId,
     },
@@ -103,6 +104,7 @@ async fn execute_call(signer: ChannelSigner, call: Call) -> Result<Value, Error>
         Call::GetCommitmentSignature { funding, sighash } => {
             hex::encode(signer.get_commitment_signature(funding, sighash).await?).into()
         }
+        Call::RepeatErasures => json!(signer.repeat_erasures().await?),
         Call::ListChannels => json!(signer.list_channels()),
         Call::RemoveChannel { channel } => json!(signer.remove_channel(channel).await?),
     })

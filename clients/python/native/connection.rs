@@ -60,6 +60,7 @@ impl Connection {
             silence_timeout: Duration::try_from_secs_f64(silence_timeout_s)
                 .map_err(convert_error)?,
             waits_for_connection: false,
+            allows_expired_certificate: true,
             ..ClientOptions::default()
         };
         let runtime = Builder::new_current_thread()

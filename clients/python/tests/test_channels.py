@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import hashlib
+import itertools
 import os
 import re
 import signal
@@ -25,7 +26,12 @@ def compute_sighash(number: int) -> bytes:
     return hashlib.sha256(f"commitment {number}".encode()).digest()
 
 
-def recover_signer(client: nestsig.Client, path: Path, first_index: int) -> nestsig.ChannelSigner:
+# Each file needs a range of its own. The manual's example has the first 2,000 indexes.
+FIRST_INDEXES = itertools.count(2_000, 100)
+
+
+def recover_signer(client: nestsig.Client, path: Path) -> nestsig.ChannelSigner:
+    first_index = next(FIRST_INDEXES)
     indexes = range(first_index, first_index + 100)
     return nestsig.ChannelSigner.recover(
         client, path, tree="main", key_indexes=indexes, timeout_ms=TIMEOUT_MS
@@ -34,7 +40,7 @@ def recover_signer(client: nestsig.Client, path: Path, first_index: int) -> nest
 
 @pytest.fixture
 def peer(client: nestsig.Client, tmp_path: Path) -> Iterator[nestsig.ChannelSigner]:
-    with recover_signer(client, tmp_path / "peer.db", 100) as peer:
+    with recover_signer(client, tmp_path / "peer.db") as peer:
         yield peer
 
 
@@ -70,7 +76,7 @@ def test_example_of_the_manual(cluster: DevCluster, tmp_path: Path) -> None:
 def test_description_is_checked_against_the_sighash(
     client: nestsig.Client, peer: nestsig.ChannelSigner, tmp_path: Path
 ) -> None:
-    with recover_signer(client, tmp_path / "node.db", 0) as signer:
+    with recover_signer(client, tmp_path / "node.db") as signer:
         new = signer.open()
         funding, point = Funding(signer, new, peer), new.funding_key
         names = ("revocation", "payment", "delayed_payment", "htlc")
@@ -120,7 +126,7 @@ def test_description_is_checked_against_the_sighash(
 def test_splice_and_close(
     client: nestsig.Client, peer: nestsig.ChannelSigner, tmp_path: Path
 ) -> None:
-    with recover_signer(client, tmp_path / "node.db", 0) as signer:
+    with recover_signer(client, tmp_path / "node.db") as signer:
         new = signer.open()
         old = Funding(signer, new, peer)
         signer.revoke(signer.accept_local_commitment(0, [old.sign_as_peer(0, new.nonce)]))
@@ -146,8 +152,8 @@ def test_splice_and_close(
 
 def test_errors(client: nestsig.Client, peer: nestsig.ChannelSigner, tmp_path: Path) -> None:
     with pytest.raises(OSError, match="in use by another signer"):
-        recover_signer(client, tmp_path / "peer.db", 0)
-    with recover_signer(client, tmp_path / "node.db", 0) as signer:
+        recover_signer(client, tmp_path / "peer.db")
+    with recover_signer(client, tmp_path / "node.db") as signer:
         new = signer.open()
         request = Funding(signer, new, peer).sign_as_peer(0, new.nonce)
         with pytest.raises(nestsig.InvalidRequestError, match="no signature for commitment 0"):
@@ -165,7 +171,7 @@ def test_killed_process_keeps_both_commitments_until_the_node_decides(
     client: nestsig.Client, cluster: DevCluster, peer: nestsig.ChannelSigner, tmp_path: Path
 ) -> None:
     path = tmp_path / "node.db"
-    with recover_signer(client, path, 0) as signer:
+    with recover_signer(client, path) as signer:
         new = signer.open()
         funding = Funding(signer, new, peer)
         accepted = signer.accept_local_commitment(0, [funding.sign_as_peer(0, new.nonce)])
@@ -180,7 +186,7 @@ os.kill(os.getpid(), {signal.SIGKILL:d})
 """
     assert subprocess.run([sys.executable, "-c", code], check=False).returncode == -signal.SIGKILL
 
-    with recover_signer(client, path, 0) as signer:
+    with recover_signer(client, path) as signer:
         for sighash in map(compute_sighash, (0, 1)):
             signature = signer.get_commitment_signature(new.id, sighash)
             assert funding.output_key.verify(signature, sighash)
@@ -189,11 +195,33 @@ os.kill(os.getpid(), {signal.SIGKILL:d})
             signer.get_commitment_signature(new.id, compute_sighash(0))
 
 
+def test_forked_child_does_not_keep_the_file_of_a_killed_process_locked(
+    client: nestsig.Client, cluster: DevCluster, tmp_path: Path
+) -> None:
+    path = tmp_path / "node.db"
+    code = f"""
+import os, sys
+from nestsig import *
+client = Client(Cluster.load({os.fspath(cluster.directory / "cluster.json")!r}))
+signer = ChannelSigner.recover(client, {os.fspath(path)!r}, tree="main")
+if os.fork():
+    os.kill(os.getpid(), {signal.SIGKILL:d})
+print("forked", flush=True)
+sys.stdin.read()
+os._exit(0)
+"""
+    command, pipe = [sys.executable, "-c", code], subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe) as process:
+        assert process.stdout.readline() == b"forked\n"
+        assert process.wait() == -signal.SIGKILL
+        recover_signer(client, path).shut_down()
+
+
 def test_lost_nonce_is_reported_to_both_forms(
     client: nestsig.Client, cluster: DevCluster, peer: nestsig.ChannelSigner, tmp_path: Path
 ) -> None:
     path = tmp_path / "node.db"
-    with recover_signer(client, path, 0) as signer:
+    with recover_signer(client, path) as signer:
         new = signer.open()
         funding = Funding(signer, new, peer)
         request = funding.sign_as_peer(0, new.nonce)

@@ -39,7 +39,12 @@ pub fn build_output_descriptor(
         (tree_key.derive_key(&selector)?, tree_key.derive_funding_key(channel)?);
     let own_keys = [tree_key.key(), channel_key, funding_key];
     let parse_key = |name: &str, text| {
-        parse_foreign_key(text, network, &own_keys).with_context(|| name.to_owned())
+        let key = parse_foreign_key(text, network, &own_keys).with_context(|| name.to_owned())?;
+        ensure!(
+            key.master_fingerprint() != fingerprint,
+            "{name}: expected another owner's key, got one with this tree's fingerprint {fingerprint}"
+        );
+        Ok(key)
     };
     let counterparty_key =
         options.counterparty_key.map(|text| parse_key("--counterparty-key", text)).transpose()?;

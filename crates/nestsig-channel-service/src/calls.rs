@@ -139,6 +139,10 @@ impl v1::channel_signer_server::ChannelSigner for Calls {
         create_reply(result.map(|()| v1::Empty {}))
     }
 
+    async fn repeat_erasures(&self, _: Request<v1::Empty>) -> Reply<v1::Empty> {
+        create_reply(self.signer.repeat_erasures().await.map(|()| v1::Empty {}))
+    }
+
     async fn watch_lost_nonces(&self, _: Request<v1::Empty>) -> Reply<Self::WatchLostNoncesStream> {
         let reports = self.lost_channels.subscribe().map(|channels| Ok(v1::Channels { channels }));
         Ok(Response::new(reports.boxed()))

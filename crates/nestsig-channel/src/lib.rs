@@ -21,14 +21,22 @@
 
 mod channel;
 mod description;
+mod erasures;
 mod error;
+mod force_close;
+mod key_range;
 mod losses;
 mod messages;
+mod quota;
 mod record;
+mod refresh;
 mod service;
+mod signature;
 mod signer;
 mod sqlite;
 mod storage;
+#[cfg(test)]
+mod upgrade_tests;
 
 pub use error::{Error, Result};
 pub use messages::{

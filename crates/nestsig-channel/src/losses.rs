@@ -31,7 +31,10 @@ impl Losses {
         record: &Record,
         watched_ids: &mut Vec<String>,
     ) {
-        let nonces = || record.fundings.values().flat_map(|funding| &funding.nonces);
+        let nonces = || {
+            let nonces = record.fundings.values().flat_map(|funding| &funding.nonces);
+            nonces.filter(|nonce| !nonce.is_replaced)
+        };
         let mut channels = self.lock_channels();
         for id in watched_ids.extract_if(.., |id| !nonces().any(|nonce| nonce.id == *id)) {
             self.watcher.untrack_nonce(&id);

@@ -5,20 +5,26 @@
 //!   has ended it, so a crash leaks none.
 //! - A nonce signs only the first request that it was sent with.
 //! - A commitment's signature is deleted only once a later commitment is complete on every funding
-//!   output, or when the node drops its funding output.
+//!   output, or when a caller that knows of its funding output drops that.
+//! - A spend's partial signature is stored before the node gets it.
+
+mod nonces;
+mod spends;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::nonces::{Nonce, Purpose};
+use self::spends::SignedPart;
+use crate::erasures::ErasedSessions;
 use crate::error::ensure_valid;
 use crate::{ChannelId, Error, FundingId, PartialSignature, PublicNonce, Result, SigningRequest};
 
 /// The funding transactions of one channel: the current one, a splice, and its fee bumps.
 const MAX_FUNDING_COUNT: usize = 32;
-/// The closing or splice transactions of one output that can still be completed. The BOLT's closer
-/// signs three at once.
-const MAX_SPEND_COUNT: usize = 16;
+/// The bytes of the funding key with which a session ID ends.
+const TAG_BYTES: usize = 4;
 /// BOLT 3 has 48 bits for it.
 const MAX_COMMITMENT_NUMBER: u64 = (1 << 48) - 1;
 
@@ -31,6 +37,11 @@ pub(crate) struct Record {
     /// Boxed, because a map with one entry allocates space for eleven.
     pub(crate) fundings: BTreeMap<u32, Box<Funding>>,
     pub(crate) garbage: Vec<Garbage>,
+    /// The client that owns its sessions and reservations. ceed05a4 did not store it.
+    #[serde(default)]
+    pub(crate) client_name: Option<String>,
+    #[serde(default)]
+    pub(crate) erased_sessions: ErasedSessions,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +52,10 @@ pub(crate) struct Funding {
     pub(crate) counterparty_key: Option<Key>,
     /// A splice whose input we have not signed, so the peer may send its first commitment again.
     pub(crate) is_negotiating: bool,
+    /// A call has listed only earlier fundings. Either the node has dropped this one, or that call
+    /// was sent before it existed. The next commitment shows which.
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_omitted: bool,
     /// The nonces that no request has used.
     pub(crate) nonces: Vec<Nonce>,
     /// The latest request for a commitment of ours, until it has a signature.
@@ -52,26 +67,6 @@ pub(crate) struct Funding {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Key(#[serde(with = "hex")] pub(crate) [u8; 33]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Purpose {
-    Commitment(u64),
-    /// A closing transaction or a splice's input.
-    Spend,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Nonce {
-    pub(crate) purpose: Purpose,
-    pub(crate) id: String,
-    /// `None` until the reservation is confirmed.
-    pub(crate) value: Option<PublicNonce>,
-    /// Whether this process has generated `id`, and not sent it yet.
-    #[serde(skip)]
-    pub(crate) is_new: bool,
-}
-
 /// All that is needed to repeat a signing call.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,6 +76,12 @@ pub(crate) struct Session {
     pub(crate) key_index: u32,
     pub(crate) counterparty_key: Key,
     pub(crate) request: SigningRequest,
+    /// The sequence of the splice whose input it signs.
+    #[serde(default, skip_serializing_if = "is_default")]
+    splice: Option<u32>,
+    /// Only a spend has one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    result: Option<SignedPart>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +111,19 @@ pub(crate) struct Commitment {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Garbage {
     Session(String),
+    /// The session of a commitment of ours, which no refusal excuses.
+    Commitment(String),
     Nonce(String),
+    /// The nonce of a dropped funding. `nestsig store channels` takes its release for the removal.
+    LastNonce {
+        id: String,
+        key_index: u32,
+    },
+    /// A nonce that is reserved only to be released, since a `LastNonce` had already ended.
+    RemovalMarker {
+        id: String,
+        key_index: u32,
+    },
     /// A session whose outcome is not needed and may be unknown, with its nonce.
     Abandoned(Box<Session>),
 }
@@ -123,35 +136,26 @@ impl Garbage {
 
 impl Session {
     fn into_garbage(mut self) -> Garbage {
-        // Its repeat must not complete a commitment that may be revoked by then.
-        self.request.counterparty_signature = None;
+        (self.request.counterparty_signature, self.request.policy_data) = (None, Vec::new());
         Garbage::Abandoned(Box::new(self))
     }
 }
 
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// Replaces the last, random digits of `id`, so that a listing shows which sessions are a channel's.
+pub(crate) fn tag_session_id(id: &str, key: Key) -> String {
+    let start = id.get(..id.len().saturating_sub(2 * TAG_BYTES)).unwrap_or_default();
+    format!("{start}{}", hex::encode(&key.0[key.0.len() - TAG_BYTES..]))
+}
+
 impl Funding {
-    /// `id` is this funding's.
-    pub(crate) fn get_nonce(&self, id: FundingId, purpose: Purpose) -> Result<PublicNonce> {
-        let nonce = self.nonces.iter().find(|nonce| nonce.purpose == purpose);
-        nonce.and_then(|nonce| nonce.value).ok_or_else(|| {
-            Error::ReconnectRequired(match purpose {
-                Purpose::Commitment(number) => {
-                    format!("{id} has no unused nonce for commitment {number}")
-                }
-                Purpose::Spend => format!("{id} has no unused nonce from reserve_spend_nonce"),
-            })
-        })
-    }
-
-    /// Adds a nonce for `purpose` unless there is one.
-    pub(crate) fn plan_nonce(&mut self, purpose: Purpose, generate_id: impl Fn() -> String) {
-        if !self.nonces.iter().any(|nonce| nonce.purpose == purpose) {
-            self.nonces.push(Nonce { purpose, id: generate_id(), value: None, is_new: true });
-        }
-    }
-
-    fn take_nonce(&mut self, purpose: Purpose) -> Option<Nonce> {
-        self.nonces.extract_if(.., |nonce| nonce.purpose == purpose).next()
+    /// Returns whether the next commitment must include it. The node may not know a splice that has
+    /// no `counterparty_key`, since the call that added it may have timed out.
+    pub(crate) fn is_required(&self) -> bool {
+        !self.is_omitted && (self.counterparty_key.is_some() || !self.is_negotiating)
     }
 
     pub(crate) fn has_commitment(&self, number: u64) -> bool {
@@ -165,10 +169,11 @@ impl Funding {
     }
 
     /// Returns a session for `request` with a fresh nonce.
-    pub(crate) fn create_session(&self, id: String, request: &SigningRequest) -> Result<Session> {
+    pub(crate) fn create_session(&self, id: &str, request: &SigningRequest) -> Result<Session> {
         let counterparty_key = self.get_counterparty_key(request.funding)?;
         let (key_index, request) = (self.key_index, request.clone());
-        Ok(Session { id, nonce_id: None, key_index, counterparty_key, request })
+        let (id, nonce_id, splice, result) = (tag_session_id(id, self.key), None, None, None);
+        Ok(Session { id, nonce_id, key_index, counterparty_key, request, splice, result })
     }
 
     fn has_completed(&self, number: u64, request: &SigningRequest) -> bool {
@@ -195,8 +200,11 @@ impl Funding {
     fn into_garbage(mut self) -> impl Iterator<Item = Garbage> {
         let attempt = self.take_attempt();
         let sessions = self.commitments.into_iter().filter_map(|commitment| commitment.session_id);
+        let last_nonce = self.nonces.extract_if(.., |nonce| nonce.value.is_some()).next();
+        let key_index = self.key_index;
         (self.nonces.into_iter().map(|nonce| Garbage::Nonce(nonce.id)))
-            .chain(sessions.map(Garbage::Session))
+            .chain(last_nonce.map(|Nonce { id, .. }| Garbage::LastNonce { id, key_index }))
+            .chain(sessions.map(Garbage::Commitment))
             .chain(self.spends.into_iter().map(Session::into_garbage))
             .chain(attempt)
     }
@@ -217,6 +225,15 @@ impl Record {
         self.fundings.is_empty() && self.garbage.is_empty()
     }
 
+    /// Returns the sessions that are not garbage yet.
+    pub(crate) fn iter_session_ids(&self) -> impl Iterator<Item = &String> {
+        self.fundings.values().flat_map(|funding| {
+            let attempts = funding.attempt.iter().map(|attempt| &attempt.session);
+            let commitments = funding.commitments.iter().filter_map(|old| old.session_id.as_ref());
+            attempts.chain(&funding.spends).map(|session| &session.id).chain(commitments)
+        })
+    }
+
     pub(crate) fn plan_erasure(&mut self, session_id: &str) {
         if !self.garbage.iter().any(|garbage| garbage.is_session(session_id)) {
             self.garbage.push(Garbage::Session(session_id.into()));
@@ -228,8 +245,22 @@ impl Record {
         funding.ok_or_else(|| Error::InvalidCall(format!("{id} does not exist")))
     }
 
+    /// Returns the splice that an earlier copy of a call has added, if the node has not used it. With
+    /// `bumped`, it has the key of that funding, and otherwise a key of its own.
+    pub(crate) fn find_unused_splice(&self, bumped: Option<u32>) -> Option<u32> {
+        let (&sequence, splice) = self.fundings.last_key_value()?;
+        let mut key_owners =
+            self.fundings.range(..sequence).filter(|(_, old)| old.key == splice.key);
+        let has_expected_key = match bumped {
+            Some(bumped) => key_owners.any(|(owner, _)| *owner == bumped),
+            None => key_owners.next().is_none(),
+        };
+        (!splice.is_required() && !splice.is_omitted && has_expected_key).then_some(sequence)
+    }
+
     /// Returns the sequence of the new funding.
     pub(crate) fn add_funding(&mut self, key_index: u32, key: Key) -> Result<u32> {
+        self.remove_fundings(|_, old| old.is_omitted && old.counterparty_key.is_none());
         ensure_valid!(
             self.fundings.len() < MAX_FUNDING_COUNT,
             "a channel has at most {MAX_FUNDING_COUNT} funding transactions; see retain_fundings"
@@ -239,6 +270,7 @@ impl Record {
             key,
             counterparty_key: None,
             is_negotiating: self.number.is_some(),
+            is_omitted: false,
             nonces: Vec::new(),
             attempt: None,
             commitments: Vec::new(),
@@ -249,9 +281,44 @@ impl Record {
         Ok(self.next_sequence - 1)
     }
 
-    pub(crate) fn remove_fundings(&mut self, is_removed: impl Fn(u32) -> bool) {
-        let removed = self.fundings.extract_if(.., |sequence, _| is_removed(*sequence));
-        self.garbage.extend(removed.flat_map(|(_, funding)| funding.into_garbage()));
+    pub(crate) fn set_counterparty_key(&mut self, id: FundingId, key: Key) -> Result<()> {
+        ensure_valid!(
+            *self.get_funding(id)?.counterparty_key.get_or_insert(key) == key,
+            "counterparty_key: {id} already has another"
+        );
+        // A channel negotiates one splice at a time.
+        self.remove_fundings(|sequence, old| {
+            sequence < id.sequence && old.is_negotiating && !old.is_required()
+        });
+        Ok(())
+    }
+
+    /// A splice takes its input's session and nonce along.
+    pub(crate) fn remove_fundings(&mut self, is_removed: impl Fn(u32, &Funding) -> bool) {
+        let removed = self.fundings.extract_if(.., |sequence, old| is_removed(*sequence, old));
+        for (sequence, funding) in Vec::from_iter(removed) {
+            self.garbage.extend(funding.into_garbage());
+            for spent in self.fundings.values_mut() {
+                let spends = spent.spends.extract_if(.., |spend| spend.splice == Some(sequence));
+                self.garbage.extend(spends.map(Session::into_garbage));
+                let nonces = spent.nonces.extract_if(.., |nonce| nonce.splice == Some(sequence));
+                self.garbage.extend(nonces.map(|nonce| Garbage::Nonce(nonce.id)));
+            }
+        }
+    }
+
+    /// Drops the fundings that the caller has seen and not listed, and marks later ones as omitted.
+    /// `ids` have passed [`Self::check_retained_fundings`].
+    pub(crate) fn retain_fundings(&mut self, ids: &[FundingId]) {
+        let Some(last) = ids.iter().map(|id| id.sequence).max() else { return };
+        let is_listed = |sequence| ids.iter().any(|id| id.sequence == sequence);
+        self.remove_fundings(|sequence, _| sequence < last && !is_listed(sequence));
+        for (index, (&sequence, funding)) in self.fundings.iter_mut().enumerate() {
+            funding.is_omitted = index > 0 && (funding.is_omitted || sequence > last);
+            let unconfirmed =
+                funding.nonces.extract_if(.., |nonce| nonce.value.is_none() && sequence > last);
+            self.garbage.extend(unconfirmed.map(|nonce| Garbage::Nonce(nonce.id)));
+        }
     }
 
     /// Fails unless `ids` exist, and one of them is more than a splice in negotiation.
@@ -264,19 +331,13 @@ impl Record {
         Ok(())
     }
 
-    pub(crate) fn discard_nonce(&mut self, id: FundingId, purpose: Purpose) -> Result<()> {
-        let nonce = self.get_funding(id)?.take_nonce(purpose);
-        self.garbage.extend(nonce.map(|nonce| Garbage::Nonce(nonce.id)));
-        Ok(())
-    }
-
     /// Fails unless commitment `number` is unrevoked, and complete on every funding that
     /// `is_included`. Only the first commitment of a splice in negotiation may be missing.
     pub(crate) fn check_complete(
         &self,
         channel: ChannelId,
         number: u64,
-        is_included: impl Fn(u32) -> bool,
+        is_included: impl Fn(u32, &Funding) -> bool,
     ) -> Result<()> {
         ensure_valid!(
             Some(number) >= self.number,
@@ -285,7 +346,7 @@ impl Record {
         ensure_valid!(!self.fundings.is_empty(), "channel {channel} is being removed");
         for (&sequence, funding) in &self.fundings {
             ensure_valid!(
-                !is_included(sequence)
+                !is_included(sequence, funding)
                     || funding.has_commitment(number)
                     || (funding.is_negotiating && Some(number) == self.number),
                 "{} has no signature for commitment {number}",
@@ -301,10 +362,11 @@ impl Record {
         if self.number.replace(number) == Some(number) {
             return;
         }
+        self.remove_fundings(|_, funding| !funding.has_commitment(number));
         for funding in self.fundings.values_mut() {
-            funding.is_negotiating = false;
+            (funding.is_negotiating, funding.is_omitted) = (false, false);
             let revoked = funding.commitments.extract_if(.., |old| old.number < number);
-            self.garbage.extend(revoked.filter_map(|old| old.session_id).map(Garbage::Session));
+            self.garbage.extend(revoked.filter_map(|old| old.session_id).map(Garbage::Commitment));
             self.garbage.extend(funding.take_attempt());
             let is_obsolete = |nonce: &mut Nonce| matches!(nonce.purpose, Purpose::Commitment(old) if old <= number);
             let obsolete = funding.nonces.extract_if(.., is_obsolete);
@@ -332,10 +394,13 @@ impl Record {
             let is_repeated = requests[..index].iter().any(|earlier| earlier.funding == id);
             ensure_valid!(!is_repeated, "requests: {id} appears twice");
         }
+        let required = self.fundings.iter().filter(|(_, funding)| funding.is_required());
+        let is_requested =
+            |sequence: &u32| requests.iter().any(|request| request.funding.sequence == *sequence);
         ensure_valid!(
-            number != next_number || requests.len() == self.fundings.len(),
+            number != next_number || required.clone().all(|(sequence, _)| is_requested(sequence)),
             "requests: expected one for each of the channel's {} funding transactions, got {}",
-            self.fundings.len(),
+            required.count(),
             requests.len()
         );
         Ok(())
@@ -357,9 +422,10 @@ impl Record {
             let mut garbage = Vec::new();
             if !funding.has_completed(number, request) {
                 if !funding.has_attempted(number, request) {
-                    let mut session = funding.create_session(generate_id(), request)?;
-                    let nonce = funding.get_nonce(id, purpose)?;
-                    session.nonce_id = funding.take_nonce(purpose).map(|nonce| nonce.id);
+                    let mut session = funding.create_session(&generate_id(), request)?;
+                    let (Nonce { id: nonce_id, .. }, nonce) =
+                        funding.take_nonce(purpose, request)?;
+                    session.nonce_id = Some(nonce_id);
                     garbage.extend(funding.take_attempt());
                     funding.attempt = Some(Attempt { number, nonce, session });
                 }
@@ -369,7 +435,7 @@ impl Record {
                 }
                 let previous =
                     funding.commitments.iter_mut().filter_map(|old| old.session_id.take());
-                garbage.extend(previous.map(Garbage::Session));
+                garbage.extend(previous.map(Garbage::Commitment));
             }
             funding.plan_nonce(Purpose::Commitment(number + 1), &generate_id);
             self.garbage.extend(garbage);
@@ -381,9 +447,9 @@ impl Record {
     pub(crate) fn complete_attempt(&mut self, id: FundingId, signature: [u8; 64]) -> Result<()> {
         let funding = self.get_funding(id)?;
         if let Some(Attempt { number, session, .. }) = funding.attempt.take() {
-            // The node has not stored an earlier version, or it would not have asked again.
-            funding.commitments.retain(|commitment| commitment.number != number);
             let SigningRequest { sighash, counterparty_signature, .. } = session.request;
+            // The node may have stored another version of this commitment, if this call is late.
+            funding.commitments.retain(|old| (old.number, old.sighash) != (number, sighash));
             let session_id = Some(session.id);
             let commitment =
                 Commitment { number, sighash, signature, counterparty_signature, session_id };
@@ -403,70 +469,20 @@ impl Record {
         let funding = self.get_funding(id)?;
         let Some(Attempt { number, nonce, session }) = &mut funding.attempt else { return Ok(()) };
         let purpose = Purpose::Commitment(*number);
-        if !funding.nonces.iter().any(|nonce| nonce.purpose == purpose) {
-            let restored = session.nonce_id.take().map(|id| Nonce {
-                purpose,
-                id,
-                value: Some(*nonce),
-                is_new: false,
-            });
-            funding.nonces.extend(restored);
+        if let Some(nonce_id) = session.nonce_id.take() {
+            let restored = Nonce::new(purpose, nonce_id, Some(*nonce));
+            let is_replaced = funding.find_nonce(purpose).is_some();
+            funding.nonces.push(Nonce { is_replaced, ..restored });
         }
         self.abandon_attempt(id)
     }
 
-    /// Returns the session for a closing or splice transaction, and the announced nonce if this
-    /// call takes it. A repeat gets the same session, which a `counterparty_signature` completes.
-    pub(crate) fn start_spend(
-        &mut self,
-        request: &SigningRequest,
-        uses_announced_nonce: bool,
-        session_id: String,
-    ) -> Result<(Session, Option<Nonce>)> {
-        let funding = self.get_funding(request.funding)?;
-        if let Some(spend) = funding.spends.iter_mut().find(|spend| {
-            spend.nonce_id.is_some() == uses_announced_nonce
-                && is_same_transaction(&spend.request, request)
-        }) {
-            spend.request = request.clone();
-            return Ok((spend.clone(), None));
-        }
-        let (mut session, mut nonce) = (funding.create_session(session_id, request)?, None);
-        if uses_announced_nonce {
-            funding.get_nonce(request.funding, Purpose::Spend)?;
-            nonce = funding.take_nonce(Purpose::Spend);
-            session.nonce_id = nonce.as_ref().map(|nonce| nonce.id.clone());
-        }
-        funding.spends.push(session.clone());
-        if funding.spends.len() > MAX_SPEND_COUNT {
-            let oldest = funding.spends.remove(0);
-            self.garbage.push(oldest.into_garbage());
-        }
-        Ok((session, nonce))
-    }
-
-    /// With `unused_nonce`, the session's nonce can sign another request.
-    pub(crate) fn abandon_spend(
-        &mut self,
-        mut session: Session,
-        unused_nonce: Option<Nonce>,
-    ) -> Result<()> {
-        let funding = self.get_funding(session.request.funding)?;
-        funding.spends.retain(|spend| spend.id != session.id);
-        if let Some(nonce) = unused_nonce {
-            session.nonce_id = None;
-            funding.nonces.push(nonce);
-        }
-        self.garbage.push(session.into_garbage());
-        Ok(())
-    }
-
     /// Gives a new ID to a session that is recorded as failed. Its nonce can still sign the same request.
-    pub(crate) fn renew_session(&mut self, failed: &Session, new_id: String) -> Result<()> {
+    pub(crate) fn renew_session(&mut self, failed: &Session, new_id: &str) -> Result<()> {
         let funding = self.get_funding(failed.request.funding)?;
         let attempts = funding.attempt.iter_mut().map(|attempt| &mut attempt.session);
         if let Some(session) = attempts.chain(&mut funding.spends).find(|old| old.id == failed.id) {
-            session.id = new_id;
+            session.id = tag_session_id(new_id, funding.key);
         }
         Ok(())
     }

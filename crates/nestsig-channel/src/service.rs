@@ -6,17 +6,39 @@ use nestsig_client::{
     Bytes, Client, CounterpartySignRequest, Error as ServiceError, ErrorCode, NonceState, Taproot,
     TreePins,
 };
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::record::{Garbage, Key, Session};
 use crate::{Error, PartialSignature, PublicNonce, Result, SignerOptions, SigningResult};
 
+/// Every generated ID ends in a UUID.
+pub(crate) const UUID_LENGTH: usize = 36;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A coordinator answers `unknown` to a query that it cannot finish in time, so a reconnection of
+/// all channels waits here instead.
+const MAX_CONCURRENT_QUERY_COUNT: usize = 512;
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(30);
+/// How a coordinator's `invalid_request` ends for the erasure of a session that has failed.
+const NO_RESULT_MESSAGE: &str = "failed, so it has no result to erase";
 
 pub(crate) struct Service {
     pub(crate) client: Client,
     pub(crate) options: SignerOptions,
+    query_permits: Semaphore,
+}
+
+/// What a query has found.
+#[derive(Clone, Copy)]
+pub(crate) enum NonceHealth {
+    Live,
+    /// It is live, but its only holder is about to restart.
+    Cordoned,
+    /// Its only holder does not answer.
+    Silent,
+    Unknown,
+    Ended,
 }
 
 /// What a failed signing call means for its session.
@@ -50,7 +72,7 @@ pub(crate) fn classify_error(error: ServiceError) -> (Failure, Error) {
     }
 }
 
-fn has_reason(error: &ServiceError, reason: &str) -> bool {
+pub(crate) fn has_reason(error: &ServiceError, reason: &str) -> bool {
     error.culprits.iter().any(|culprit| culprit.reason == reason)
 }
 
@@ -62,6 +84,14 @@ pub(crate) fn is_nonce_id_unusable(error: &ServiceError) -> bool {
 fn is_temporary(error: &ServiceError) -> bool {
     !matches!(error.code(), ErrorCode::InvalidRequest | ErrorCode::Unauthorized)
         && !has_reason(error, "refused")
+}
+
+/// Fails with `overloaded` if `turn` takes too long.
+pub(crate) async fn wait_for_turn<T>(turn: impl Future<Output = T>) -> Result<T, ServiceError> {
+    tokio::time::timeout(MAX_QUEUE_TIME, turn).await.map_err(|_| {
+        let message = format!("the call has waited {MAX_QUEUE_TIME:?} for those of other channels");
+        ServiceError::new(ErrorCode::Overloaded, message)
+    })
 }
 
 /// The repeats of one call of the node.
@@ -86,6 +116,32 @@ impl Retries {
 }
 
 impl Service {
+    pub(crate) fn new(client: Client, options: SignerOptions) -> Self {
+        Self { client, options, query_permits: Semaphore::new(MAX_CONCURRENT_QUERY_COUNT) }
+    }
+
+    /// Repeats `call` after temporary errors.
+    pub(crate) async fn repeat_call<T, F: Future<Output = Result<T, ServiceError>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut retries = self.start_retries();
+        loop {
+            match call().await {
+                Ok(value) => return Ok(value),
+                Err(error) => retries.wait_after(error.into()).await?,
+            }
+        }
+    }
+
+    /// An ID from a start with another `id_prefix` stays unauthorized, so it is as good as expired.
+    pub(crate) fn expire_foreign_id(&self, id: &str, mut error: ServiceError) -> ServiceError {
+        if error.code() == ErrorCode::Unauthorized && !id.starts_with(&self.options.id_prefix) {
+            error.set_code(ErrorCode::Expired);
+        }
+        error
+    }
+
     pub(crate) fn start_retries(&self) -> Retries {
         let deadline = Instant::now().checked_add(self.options.retry_timeout);
         Retries { deadline, max_delay: FIRST_RETRY_DELAY }
@@ -143,7 +199,8 @@ impl Service {
             // The client compares the key with the pinned one.
             expected_public_key: None,
         };
-        let reply = self.client.sign_with_counterparty(request).await?;
+        let reply = self.client.sign_with_counterparty(request).await;
+        let reply = reply.map_err(|error| self.expire_foreign_id(&session.id, error))?;
         Ok(SigningResult {
             partial_signature: PartialSignature(parse_field(
                 "partial_signature",
@@ -154,38 +211,77 @@ impl Service {
         })
     }
 
-    pub(crate) async fn is_nonce_live(&self, nonce_id: &str) -> Result<bool, ServiceError> {
-        let status = ignore_missing_record(self.client.get_nonce(nonce_id).await)?;
-        Ok(status.is_some_and(|status| status.state() == NonceState::Live))
+    /// No watcher tracks the result.
+    pub(crate) async fn reserve_nonce(
+        &self,
+        nonce_id: &str,
+        key_index: u32,
+    ) -> Result<PublicNonce, ServiceError> {
+        let reservation =
+            self.client.reserve_nonce(nonce_id, &self.options.tree, key_index).await?;
+        parse_field("public_nonce", &reservation.public_nonce).map(PublicNonce)
     }
 
-    pub(crate) async fn delete_garbage(&self, garbage: &Garbage) -> Result<(), ServiceError> {
+    pub(crate) async fn query_nonce(&self, nonce_id: &str) -> Result<NonceHealth, ServiceError> {
+        let _permit = wait_for_turn(self.query_permits.acquire()).await?;
+        let result = self.client.get_nonce(nonce_id).await;
+        let result = result.map_err(|error| self.expire_foreign_id(nonce_id, error));
+        let status = ignore_missing_record(result)?;
+        Ok(match status.map(|status| (status.state(), status.at_risk())) {
+            Some((NonceState::Live, false)) => NonceHealth::Live,
+            Some((NonceState::Live, true)) => NonceHealth::Cordoned,
+            Some((NonceState::Unknown, true)) => NonceHealth::Silent,
+            Some((NonceState::Unknown, false)) => NonceHealth::Unknown,
+            Some((NonceState::Lost | NonceState::Consumed | NonceState::Released, _)) | None => {
+                NonceHealth::Ended
+            }
+        })
+    }
+
+    /// Returns the garbage that takes the place of `garbage`.
+    pub(crate) async fn delete_garbage(
+        &self,
+        garbage: &Garbage,
+    ) -> Result<Option<Garbage>, ServiceError> {
         match garbage {
-            Garbage::Session(id) => self.erase_session(id).await,
-            Garbage::Nonce(id) => self.release_nonce(id).await.map(drop),
-            Garbage::Abandoned(session) => {
-                // A consumed nonce may count against the signers' quotas until its session has an outcome.
-                if let Some(nonce_id) = &session.nonce_id
-                    && self.release_nonce(nonce_id).await? == Some(NonceState::Consumed)
-                    && let Err(error) = self.sign_session(session).await
-                    && let (Failure::Open, Error::Service(error)) = classify_error(error)
-                {
-                    return Err(error);
+            Garbage::Commitment(id) => self.erase_session(id).await?,
+            Garbage::Session(id) => self.erase_unless_foreign(id).await?,
+            Garbage::Nonce(id) => drop(self.release_nonce(id).await?),
+            Garbage::LastNonce { id, key_index } => {
+                if self.release_nonce(id).await? != Some(NonceState::Released) {
+                    let (id, key_index) = (self.generate_id(), *key_index);
+                    return Ok(Some(Garbage::RemovalMarker { id, key_index }));
                 }
-                self.erase_session(&session.id).await
+            }
+            Garbage::RemovalMarker { id, key_index } => {
+                // A removal must not depend on the signers. Without them, the channel stays listed.
+                let _ = self.reserve_nonce(id, *key_index).await;
+                self.release_nonce(id).await?;
+            }
+            Garbage::Abandoned(session) => {
+                if let Some(nonce_id) = &session.nonce_id {
+                    self.release_nonce(nonce_id).await?;
+                }
+                self.erase_unless_foreign(&session.id).await?;
             }
         }
+        Ok(None)
     }
 
-    async fn release_nonce(&self, nonce_id: &str) -> Result<Option<NonceState>, ServiceError> {
-        let status = ignore_missing_record(self.client.release_nonce(nonce_id).await)?;
-        Ok(status.map(|status| status.state()))
+    pub(crate) async fn release_nonce(&self, id: &str) -> Result<Option<NonceState>, ServiceError> {
+        let result = self.client.release_nonce(id).await;
+        let result = result.map_err(|error| self.expire_foreign_id(id, error));
+        Ok(ignore_missing_record(result)?.map(|status| status.state()))
     }
 
-    async fn erase_session(&self, session_id: &str) -> Result<(), ServiceError> {
+    async fn erase_unless_foreign(&self, id: &str) -> Result<(), ServiceError> {
+        let result = self.erase_session(id).await;
+        ignore_missing_record(result.map_err(|error| self.expire_foreign_id(id, error))).map(drop)
+    }
+
+    pub(crate) async fn erase_session(&self, session_id: &str) -> Result<(), ServiceError> {
         match ignore_missing_record(self.client.erase_session(session_id).await) {
-            // A failed session has nothing to erase.
-            Err(error) if error.code() != ErrorCode::InvalidRequest => Err(error),
+            Err(error) if !error.message.ends_with(NO_RESULT_MESSAGE) => Err(error),
             _ => Ok(()),
         }
     }

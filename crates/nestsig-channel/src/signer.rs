@@ -5,15 +5,17 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use nestsig_client::{Client, ErrorCode};
+use nestsig_client::{Client, ErrorCode, MAX_TIMEOUT_MS, MIN_TIMEOUT_MS};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::channel::{Channel, Context};
 use crate::description::TransactionKind;
+use crate::erasures::{Inventory, repeat_erasures};
 use crate::error::ensure_valid;
+use crate::key_range::{CLAIM_RECORD_ID, Claim, KeyRange};
 use crate::losses::Losses;
 use crate::record::{Key, Record};
-use crate::service::Service;
+use crate::service::{Service, UUID_LENGTH};
 use crate::{
     AcceptedCommitment, ChannelId, Error, FundingId, LocalNonces, NewFunding, NonceSource,
     PublicNonce, Result, SigningRequest, SigningResult, Storage,
@@ -21,7 +23,7 @@ use crate::{
 
 const KEY_INDEX_COUNT: u32 = 1 << 31;
 /// An ID has at most 128 characters, and ends in a UUID.
-const MAX_ID_PREFIX_LENGTH: usize = 128 - 36;
+const MAX_ID_PREFIX_LENGTH: usize = 128 - UUID_LENGTH;
 
 type ChannelTable = BTreeMap<ChannelId, Arc<tokio::sync::Mutex<Channel>>>;
 
@@ -83,15 +85,26 @@ impl ChannelSigner {
         options: SignerOptions,
     ) -> Result<Self> {
         options.validate()?;
+        let timeout_ms = client.get_timeout_ms().unwrap_or(MIN_TIMEOUT_MS);
+        ensure_valid!(
+            (MIN_TIMEOUT_MS..=MAX_TIMEOUT_MS).contains(&timeout_ms),
+            "timeout_ms: expected {MIN_TIMEOUT_MS} to {MAX_TIMEOUT_MS}, got {timeout_ms}"
+        );
         let losses = Losses::new(client.clone(), &options.tree);
-        let service = Service { client, options };
+        let service = Service::new(client, options);
         service.get_pins()?;
-        let context = Arc::new(Context { service, storage: Box::new(storage), losses });
+        let mut records = storage.load_records().await.map_err(Error::Storage)?;
+        let claim = records.extract_if(.., |(id, _)| *id == CLAIM_RECORD_ID).next();
+        let claim = match claim {
+            Some((id, bytes)) => Some(parse_record(id, &bytes)?),
+            None => (!records.is_empty()).then(Claim::default),
+        };
+        let (storage, key_range) = (Box::new(storage), KeyRange::new(claim));
+        let (quota, signatures) = Default::default();
+        let context = Arc::new(Context { service, storage, losses, key_range, quota, signatures });
         let (mut channels, mut is_tree_checked) = (ChannelTable::new(), false);
-        for (id, bytes) in context.storage.load_records().await.map_err(Error::Storage)? {
-            let record: Record = serde_json::from_slice(&bytes).map_err(|error| {
-                Error::Storage(format!("the record of channel {id} is invalid: {error}").into())
-            })?;
+        for (id, bytes) in records {
+            let record: Record = parse_record(id, &bytes)?;
             if let Some(funding) = record.fundings.values().next().filter(|_| !is_tree_checked) {
                 ensure_valid!(
                     context.service.derive_funding_key(funding.key_index)? == funding.key,
@@ -111,12 +124,17 @@ impl ChannelSigner {
         self.lock_channels().keys().copied().collect()
     }
 
-    /// Creates a channel with an unused funding key, for `open_channel` or `accept_channel`.
+    /// Creates a channel with an unused funding key, for `open_channel` or `accept_channel`. With
+    /// an empty storage, it fails if another storage has used `key_indexes`.
     pub async fn open(&self) -> Result<NewFunding> {
         let signer = self.clone();
         run_to_completion(async move {
+            let Context { service, storage, key_range, .. } = &*signer.context;
+            key_range.claim_range(service, &**storage).await?;
             let id = signer.context.allocate_key_index().await?;
-            let channel = Channel::new(signer.context.clone(), id, Record::default());
+            let mut record = Record::default();
+            record.client_name = Some(service.client.get_name());
+            let channel = Channel::new(signer.context.clone(), id, record);
             let channel = Arc::new(tokio::sync::Mutex::new(channel));
             let mut guard = channel.lock().await;
             {
@@ -192,7 +210,8 @@ impl ChannelSigner {
         channel: ChannelId,
         number: u64,
     ) -> Result<AcceptedCommitment> {
-        self.lock_channel(channel).await?.record.check_complete(channel, number, |_| true)?;
+        let guard = self.lock_channel(channel).await?;
+        guard.record.check_complete(channel, number, |_, funding| funding.is_required())?;
         Ok(AcceptedCommitment { channel, number })
     }
 
@@ -206,10 +225,11 @@ impl ChannelSigner {
     }
 
     /// Returns the nonces for `channel_reestablish`, and for a retransmitted `revoke_and_ack` or
-    /// `channel_ready`. It replaces those that are lost, and finishes what a crash interrupted.
+    /// `channel_ready`. It replaces those that are lost or at risk, and finishes what a crash interrupted.
     ///
     /// `number` is our latest commitment and `fundings` are the channel's funding transactions, both
-    /// as the node has stored them. Earlier commitments are revoked, and other fundings are dropped.
+    /// as the node has stored them. Earlier commitments are revoked, and other fundings are dropped
+    /// as by [`Self::retain_fundings`].
     pub async fn reestablish(
         &self,
         number: u64,
@@ -217,12 +237,16 @@ impl ChannelSigner {
     ) -> Result<Vec<LocalNonces>> {
         let channel = get_common_channel("fundings", fundings.iter().copied())?;
         self.run_call(channel, move |mut channel| async move {
-            channel.reestablish(number, &fundings).await
+            let nonces = channel.reestablish(number, &fundings).await?;
+            let Context { service, storage, key_range, .. } = &*channel.context;
+            key_range.try_claim_range(service, &**storage).await;
+            Ok(nonces)
         })
         .await
     }
 
-    /// Adds a funding transaction with a new key, for `splice_init` or `splice_ack`.
+    /// Adds a funding transaction with a new key, for `splice_init` or `splice_ack`. Until that has its
+    /// counterparty's key, a repeat returns it again.
     pub async fn splice(&self, channel: ChannelId) -> Result<NewFunding> {
         self.run_call(channel, |mut channel| async move { channel.add_splice(None).await }).await
     }
@@ -235,8 +259,8 @@ impl ChannelSigner {
         .await
     }
 
-    /// Returns a new nonce for a closing transaction or a splice's input that spends `funding`. It
-    /// replaces the previous one.
+    /// Returns an unused nonce for a closing transaction or a splice's input that spends `funding`.
+    /// A repeat returns the same one while that can sign.
     pub async fn reserve_spend_nonce(&self, funding: FundingId) -> Result<PublicNonce> {
         self.run_call(funding.channel, move |mut channel| async move {
             channel.reserve_spend_nonce(funding).await
@@ -246,7 +270,8 @@ impl ChannelSigner {
 
     /// Signs the input of `splice` that spends `request.funding`, with that output's
     /// [spend nonce](Self::reserve_spend_nonce). Fails until our commitment on `splice` is accepted.
-    /// Repeat it with the `counterparty_signature` to get the complete signature.
+    /// Repeat it with the `counterparty_signature` to get the complete signature. After its first
+    /// result, that needs no nestsig process.
     pub async fn sign_splice_input(
         &self,
         splice: FundingId,
@@ -262,6 +287,9 @@ impl ChannelSigner {
 
     /// Drops the channel's other funding transactions with their signatures, after `splice_locked`
     /// or `tx_abort`. Store the node's state first.
+    ///
+    /// A call cannot show whether it was sent before a later funding than all of `fundings` was added.
+    /// Such a funding therefore keeps its signature until a commitment omits it.
     pub async fn retain_fundings(&self, fundings: Vec<FundingId>) -> Result<()> {
         let channel = get_common_channel("fundings", fundings.iter().copied())?;
         self.run_call(channel, move |mut channel| async move {
@@ -279,25 +307,34 @@ impl ChannelSigner {
     ) -> Result<SigningResult> {
         self.run_call(request.funding.channel, move |mut channel| async move {
             channel.encode_description(&mut request, TransactionKind::Close).await?;
-            channel.sign_spend(request, nonce).await
+            channel.sign_close(request, nonce).await
         })
         .await
     }
 
     /// Returns the signature of our unrevoked commitment with `sighash`, for a force close. It needs
-    /// no running nestsig process.
+    /// no running nestsig process, and waits for no other call.
     pub async fn get_commitment_signature(
         &self,
         funding: FundingId,
         sighash: [u8; 32],
     ) -> Result<[u8; 64]> {
-        let mut channel = self.lock_channel(funding.channel).await?;
-        let mut commitments = channel.record.get_funding(funding)?.commitments.iter();
-        let commitment = commitments.find(|commitment| commitment.sighash == sighash);
-        commitment.map(|commitment| commitment.signature).ok_or_else(|| {
-            let sighash = hex::encode(sighash);
-            Error::InvalidCall(format!("sighash: {funding} has no unrevoked commitment {sighash}"))
-        })
+        self.context.signatures.get_signature(funding, sighash)
+    }
+
+    /// Erases the sessions that a restored record store has brought back, such as those of revoked
+    /// commitments. It reads the tree's whole session history, so the client needs `get-session`.
+    pub async fn repeat_erasures(&self) -> Result<()> {
+        let service = &self.context.service;
+        let mut inventory = Inventory { end_id: service.generate_id(), ..Inventory::default() };
+        let channels = Vec::from_iter(self.lock_channels().values().cloned());
+        for channel in channels {
+            let record = &channel.lock().await.record;
+            inventory.used_ids.extend(record.iter_session_ids().cloned());
+            inventory.erased_ids.extend(record.erased_sessions.iter_ids().cloned());
+            inventory.key_indexes.extend(record.fundings.values().map(|funding| funding.key_index));
+        }
+        repeat_erasures(service, inventory).await
     }
 
     /// Deletes `channel` with its signatures, and frees its nonces. Call it once the closing
@@ -326,7 +363,9 @@ impl ChannelSigner {
         channel: ChannelId,
         call: impl FnOnce(OwnedMutexGuard<Channel>) -> F,
     ) -> Result<T> {
-        run_to_completion(call(self.lock_channel(channel).await?)).await
+        let channel = self.lock_channel(channel).await?;
+        channel.check_client()?;
+        run_to_completion(call(channel)).await
     }
 
     async fn lock_channel(&self, id: ChannelId) -> Result<OwnedMutexGuard<Channel>> {
@@ -339,6 +378,12 @@ impl ChannelSigner {
     fn lock_channels(&self) -> MutexGuard<'_, ChannelTable> {
         self.channels.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn parse_record<T: serde::de::DeserializeOwned>(id: ChannelId, bytes: &[u8]) -> Result<T> {
+    serde_json::from_slice(bytes).map_err(|error| {
+        Error::Storage(format!("the record of channel {id} is invalid: {error}").into())
+    })
 }
 
 /// A cancelled call could leave a write in progress, which might overwrite a later one.

@@ -8,6 +8,7 @@ use crate::ChannelId;
 pub type StorageError = Box<dyn std::error::Error + Send + Sync>;
 
 /// A durable map from channels to opaque records, and a counter, for one signer at a time.
+/// The signer keeps a record of its own under `ChannelId::MAX`.
 ///
 /// A write is atomic, and durable once it succeeds. After an error it may or may not have taken
 /// effect, but it must not take effect later. A channel has at most one write in progress.

@@ -41,6 +41,9 @@ pub struct ClientOptions {
     /// Whether connecting waits for a coordinator, and fails if none is reachable. Otherwise calls
     /// wait for one, within their timeouts.
     pub waits_for_connection: bool,
+    /// Whether a certificate outside its validity period fails only the calls, until its file is
+    /// replaced. A channel node sets it, so that it can force-close.
+    pub allows_expired_certificate: bool,
 }
 
 impl Default for ClientOptions {
@@ -51,6 +54,7 @@ impl Default for ClientOptions {
             timeout_ms: None,
             verifies_replies: true,
             waits_for_connection: true,
+            allows_expired_certificate: false,
         }
     }
 }
@@ -126,7 +130,7 @@ impl Client {
         if !(1..=MAX_COORDINATOR_COUNT).contains(&cluster.coordinators.len()) {
             return Err(ConnectError::CoordinatorCount(cluster.coordinators.len()));
         }
-        let credentials = Arc::new(CredentialSource::load(&cluster.client_tls)?);
+        let credentials = Arc::new(CredentialSource::load(&cluster.client_tls, options)?);
         let connectors =
             cluster.coordinators.iter().map(|urls| Connector::new(&urls.grpc_url, &credentials));
         let mut driver = Driver::new(connectors.collect::<Result<_, _>>()?, options);
@@ -183,6 +187,11 @@ impl Client {
     /// Returns whether the keys of `tree` are verified against a pin.
     pub fn is_pinned(&self, tree: &str) -> bool {
         self.verifies_replies && self.pins.get_top_node(tree).is_ok()
+    }
+
+    /// Returns the name in the client's certificate.
+    pub fn get_name(&self) -> String {
+        self.credentials.credentials.get_identity().name.to_string()
     }
 
     /// Describes each of the client's certificates that expires soon.

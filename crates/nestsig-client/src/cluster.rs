@@ -60,8 +60,15 @@ pub struct TlsKeyHash(#[serde(with = "hex")] pub [u8; 32]);
 impl ClientTls {
     /// Reads and checks the PEM files.
     pub fn load_credentials(&self) -> nestsig_tls::Result<Credentials> {
+        self.load_with(Credentials::load)
+    }
+
+    pub(crate) fn load_with(
+        &self,
+        load_files: fn(&CredentialFiles) -> nestsig_tls::Result<Credentials>,
+    ) -> nestsig_tls::Result<Credentials> {
         let Self { ca, certificate, key, revoked_keys } = self.clone();
-        let credentials = Credentials::load(&CredentialFiles { ca, certificate, key })?;
+        let credentials = load_files(&CredentialFiles { ca, certificate, key })?;
         credentials.revoke_keys(revoked_keys.iter().map(|hash| hash.0));
         Ok(credentials)
     }

@@ -15,7 +15,7 @@ use tonic::Status;
 use tonic::transport::Uri;
 
 use crate::backoff::Backoff;
-use crate::{ClientTls, ConnectError, Error, ErrorCode};
+use crate::{ClientOptions, ClientTls, ConnectError, Error, ErrorCode};
 
 /// An upper bound on the bytes that a batch adds to one encoded request.
 pub(crate) const CALL_OVERHEAD_BYTES: usize = 16;
@@ -38,8 +38,12 @@ pub(crate) struct CredentialSource {
 }
 
 impl CredentialSource {
-    pub(crate) fn load(files: &ClientTls) -> Result<Self, ConnectError> {
-        Ok(Self { credentials: files.load_credentials()?, files: Mutex::new(files.clone()) })
+    pub(crate) fn load(files: &ClientTls, options: &ClientOptions) -> Result<Self, ConnectError> {
+        let credentials = match options.allows_expired_certificate {
+            true => files.load_with(Credentials::load_at_any_time),
+            false => files.load_credentials(),
+        };
+        Ok(Self { credentials: credentials?, files: Mutex::new(files.clone()) })
     }
 
     /// Reads `new_files`, or the current files again. After an error only the revocations apply.

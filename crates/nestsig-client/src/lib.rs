@@ -65,7 +65,7 @@ pub use cluster::{
 pub use connection::parse_target;
 pub use fork::{ForkGuard, delay_fork, prepare_fork};
 pub use listing::{NonceFilter, StatusPage};
-pub use nestsig_proto::limits::MAX_PAGE_SIZE;
+pub use nestsig_proto::limits::{MAX_PAGE_SIZE, MAX_TIMEOUT_MS, MIN_TIMEOUT_MS};
 pub use nestsig_proto::v1::call::Request;
 pub use nestsig_proto::v1::reply::Response;
 pub use nestsig_proto::v1::{

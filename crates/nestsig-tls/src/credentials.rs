@@ -93,6 +93,21 @@ impl Credentials {
     /// Reads `files`, and checks that the certificate has a node name, is within its validity
     /// period and matches the key.
     pub fn load(files: &CredentialFiles) -> Result<Self> {
+        let credentials = Self::load_at_any_time(files)?;
+        let state = credentials.get_state();
+        // Only the validity period counts here: a node need not trust the CA that its peers trust.
+        match state.trust.verify_chain(&state.chain, Side::Client) {
+            Err(
+                error @ Error::InvalidCertificate(
+                    webpki::Error::CertExpired { .. } | webpki::Error::CertNotValidYet { .. },
+                ),
+            ) => Err(blame_file(&files.certificate)(error)),
+            _ => Ok(credentials),
+        }
+    }
+
+    /// Like [`Self::load`], without the check of the validity period. Peers still make that check.
+    pub fn load_at_any_time(files: &CredentialFiles) -> Result<Self> {
         let file_versions = files.read_versions();
         let chain = read_certificates(&files.certificate)?;
         let identity = Identity::from_chain(&chain).map_err(blame_file(&files.certificate))?;
@@ -107,16 +122,6 @@ impl Credentials {
         let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(blame_file(&files.ca))?;
-
-        // Only the validity period counts here: a node need not trust the CA that its peers trust.
-        if let Err(
-            error @ Error::InvalidCertificate(
-                webpki::Error::CertExpired { .. } | webpki::Error::CertNotValidYet { .. },
-            ),
-        ) = trust.verify_chain(&chain, Side::Client)
-        {
-            return Err(blame_file(&files.certificate)(error));
-        }
 
         let blame_key = |error| {
             let certificate = files.certificate.display();

@@ -45,7 +45,7 @@ struct State {
     splice: Option<Splice>,
 }
 
-/// A splice whose input we have not signed.
+/// A splice that we start, until both sides have signed its input.
 #[derive(Clone)]
 struct Splice {
     funding: Funding,
@@ -196,7 +196,7 @@ impl Node {
                 continue;
             };
             if !splice.is_accepted {
-                // commitment_signed in both directions, without revoke_and_ack
+                // The peer's commitment_signed. We sign ours, and do not send it yet.
                 let fundings = std::slice::from_ref(&splice.funding);
                 drop(self.exchange_commitments(signer, self.state.number, fundings).await?);
                 self.store_state(|state| {
@@ -204,12 +204,20 @@ impl Node {
                 })?;
                 continue;
             }
-            // tx_signatures, or tx_abort if the nonce of the input is lost
-            let result = signer.sign_splice_input(splice.funding.id, splice.request).await;
+            // Until the peer has our commitment_signed, tx_abort is safe after any error.
+            let id = splice.funding.id;
+            let request = SigningRequest { counterparty_signature: None, ..splice.request.clone() };
+            let result = signer.sign_splice_input(id, request).await;
             if let Err(Error::ReconnectRequired(_)) = result {
                 self.store_state(|state| state.splice = None)?;
+                self.peer.receive_abort(id)?;
             }
-            self.verify_result(&splice.transaction, &result?)?;
+            result?;
+
+            // Our commitment_signed, and tx_signatures in both directions. They need no nestsig process.
+            self.peer.receive_splice_commitment(id);
+            let result = signer.sign_splice_input(id, splice.request).await?;
+            self.verify_result(&splice.transaction, &result)?;
             self.store_state(|state| {
                 state.fundings.extend(state.splice.take().map(|splice| splice.funding))
             })?;

@@ -1,8 +1,8 @@
 //! The other end of the channel, which outlasts our node's crashes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nestsig_channel::{FundingId, LocalNonces, PartialSignature, PublicNonce, SigningRequest};
 
 use crate::chain::Spend;
@@ -18,6 +18,8 @@ pub(crate) struct Peer {
     /// Our latest nonce for each of our commitments.
     nonces: HashMap<(FundingId, u64), PublicNonce>,
     sent_requests: HashMap<(FundingId, u64), SigningRequest>,
+    /// The splices for which it has sent `tx_signatures`.
+    signed_splices: HashSet<FundingId>,
 }
 
 impl Peer {
@@ -32,6 +34,17 @@ impl Peer {
             self.receive_nonce(funding, number + 1, next_nonce);
             self.nonces.extend(current_nonce.map(|nonce| ((funding, number), nonce)));
         }
+    }
+
+    /// Our `commitment_signed` for `splice`, which it answers with `tx_signatures`.
+    pub(crate) fn receive_splice_commitment(&mut self, splice: FundingId) {
+        self.signed_splices.insert(splice);
+    }
+
+    /// `tx_abort`. BOLT 2 forbids it to forget a splice that it has signed.
+    pub(crate) fn receive_abort(&self, splice: FundingId) -> Result<()> {
+        ensure!(!self.signed_splices.contains(&splice), "the peer has signed the aborted {splice}");
+        Ok(())
     }
 
     /// Returns the content of its `commitment_signed`.

@@ -6,14 +6,13 @@ its own, which deletes its commitment on the new output. The store must not keep
 complete signature. `--control` locks the splice instead.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import build_request, negotiate_splice, open_channel, recover_signer
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
 from support.config import get_config_path
 
 
-@known_issue
 def test_aborted_splice_keeps_complete_signature():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer = recover_signer(cluster)

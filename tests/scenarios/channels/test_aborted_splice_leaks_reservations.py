@@ -7,7 +7,7 @@ leaves out the splices.
 """
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import (
     build_request,
     negotiate_splice,
@@ -25,7 +25,6 @@ from support.processes import get_process
 REFUSED_SPLICE_COUNT = 5
 
 
-@known_issue
 def test_aborted_splice_leaks_reservations():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer, process = recover_signer(cluster), get_process(cluster, "a")

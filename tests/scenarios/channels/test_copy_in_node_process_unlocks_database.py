@@ -11,7 +11,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import open_channel, recover_signer
 from support.cluster import create_two_signer_cluster
 
@@ -23,7 +23,6 @@ with nestsig.ChannelSigner.recover(client, sys.argv[2], tree="t") as signer:
 """
 
 
-@known_issue
 def test_copy_in_node_process_unlocks_database():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer, directory = recover_signer(cluster), Path(cluster.directory.name)

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import nestsig
-from support.assertions import IS_CONTROL, known_issue
+from support.assertions import IS_CONTROL
 from support.channel_node import Channel, check_database_is_current
 from support.cluster import create_two_signer_cluster
 from support.python_client import create_client
@@ -17,7 +17,6 @@ CHANNEL_COUNT = 10
 PAGE_OFFSET_BYTES = 100
 
 
-@known_issue
 def test_damaged_channel_log_rolls_back_silently():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")
@@ -30,7 +29,9 @@ def test_damaged_channel_log_rolls_back_silently():
         for channel in channels:
             channel.update_commitment()
 
-        subprocess.run(["cp", directory / "node.db", directory / "crashed.db"], check=True)
+        for suffix in ("", "-watermark"):
+            paths = directory / f"node.db{suffix}", directory / f"crashed.db{suffix}"
+            subprocess.run(["cp", *paths], check=True)
         log = bytearray((directory / "node.db-wal").read_bytes())
         if not IS_CONTROL:
             log[damaged_offset] ^= 1

@@ -9,7 +9,7 @@ output. `--control` lets them arrive before the splice.
 
 import grpc
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import is_valid_signature
 from support.channel_service import ChannelService, encode_funding
 from support.cluster import create_two_signer_cluster
@@ -18,7 +18,6 @@ from support.protobuf import decode_fields, encode_field
 CHANNEL_COUNT = 5
 
 
-@known_issue
 def test_delayed_reestablish_deletes_splice_signature():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         service, errors = ChannelService(cluster), []

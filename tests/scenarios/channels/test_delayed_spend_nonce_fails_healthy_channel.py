@@ -8,7 +8,7 @@ after them the peer's valid `closing_complete`. `--control` lets them arrive bef
 
 import grpc
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import build_request
 from support.channel_service import ChannelService, encode_funding, encode_request
 from support.cluster import create_two_signer_cluster
@@ -18,7 +18,6 @@ CHANNEL_COUNT = 5
 NONCE_SOURCE_ANNOUNCED = 2
 
 
-@known_issue
 def test_delayed_spend_nonce_fails_healthy_channel():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         service, codes = ChannelService(cluster), []

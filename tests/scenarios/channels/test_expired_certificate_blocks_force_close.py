@@ -8,7 +8,7 @@ leaves out the expiry.
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import build_request, is_valid_signature
 from support.channel_service import ChannelService, encode_funding
 from support.cluster import create_two_signer_cluster
@@ -16,7 +16,6 @@ from support.identities import issue_certificate
 from support.protobuf import decode_fields, encode_field
 
 
-@known_issue
 def test_expired_certificate_blocks_force_close():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         service = ChannelService(cluster)

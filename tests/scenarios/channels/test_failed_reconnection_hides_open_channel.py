@@ -7,7 +7,7 @@ With `--control` no peer reconnects during the outage.
 import contextlib
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, Channels
 from support.concurrency import start_thread
 
@@ -17,7 +17,6 @@ def reestablish_channel(signer, funding):
         signer.reestablish(0, [funding.id])
 
 
-@known_issue
 def test_failed_reconnection_hides_open_channel() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

@@ -7,7 +7,7 @@ storage, and must return within 5 s. `--control` leaves out the reconnections.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import is_valid_signature, open_channel, recover_signer, try_call
 from support.cluster import create_two_signer_cluster
 from support.concurrency import start_thread
@@ -15,7 +15,6 @@ from support.concurrency import start_thread
 RECONNECTION_COUNT = 4
 
 
-@known_issue
 def test_force_close_waits_for_unreachable_coordinator():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer = recover_signer(cluster)

@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 import nestsig
-from support.assertions import IS_CONTROL, known_issue
+from support.assertions import IS_CONTROL
 from support.channel_node import Channel, check_database_is_current
 from support.cluster import create_two_signer_cluster
 from support.python_client import create_client
@@ -18,7 +18,6 @@ CHANNEL_COUNT = 40
 SALT_RANGE = slice(16, 24)
 
 
-@known_issue
 def test_live_copy_of_channel_database_is_stale():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")
@@ -34,6 +33,7 @@ def test_live_copy_of_channel_database_is_stale():
             channel.update_commitment()
 
         subprocess.run(["cp", path, directory / "copy.db"], check=True)
+        subprocess.run(["cp", f"{path}-watermark", directory / "copy.db-watermark"], check=True)
         salt, update_count = log_path.read_bytes()[SALT_RANGE], 0
         while not IS_CONTROL and log_path.read_bytes()[SALT_RANGE] == salt and update_count < 2000:
             busy_channel.update_commitment()

@@ -9,7 +9,7 @@ import asyncio
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.async_channels import Channels
 from support.cluster import Cluster
 from support.commands import REPOSITORY
@@ -27,7 +27,6 @@ async def reconnect_channels(cluster):
     return await channels.reestablish_channels(100 if IS_CONTROL else CHANNEL_COUNT)
 
 
-@known_issue
 @pytest.mark.under_load
 def test_mass_reconnection_releases_live_nonces():
     with Cluster(REPOSITORY / "topologies/large.toml", "--allow-counterparty") as cluster:

@@ -8,12 +8,11 @@ from pathlib import Path
 
 import grpc
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_service import ChannelService
 from support.cluster import create_two_signer_cluster
 
 
-@known_issue
 def test_missing_database_reuses_funding_key():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         service, directory = ChannelService(cluster), Path(cluster.directory.name)

@@ -9,7 +9,7 @@ import threading
 from pathlib import Path
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import Channel
 from support.cluster import create_two_signer_cluster
 from support.concurrency import start_thread
@@ -20,7 +20,6 @@ OPENER_COUNT = 8
 UPDATE_COUNT = 10
 
 
-@known_issue
 def test_open_takes_quota_of_existing_channel():
     with create_two_signer_cluster("--allow-counterparty", "--reserved-nonces", QUOTA) as cluster:
         cluster.wait_until_signing("t")

@@ -5,7 +5,7 @@ manual tells a node to replace a nonce at risk by a reconnection. Every channel 
 through `reestablish`. `--control` moves the channels by a payment instead.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import build_request, open_channel, recover_signer
 from support.channels import count_reserved_nonces
 from support.cluster import create_two_signer_cluster
@@ -16,7 +16,6 @@ from support.config import get_config_path
 CHANNEL_COUNT = 20
 
 
-@known_issue
 def test_reconnection_keeps_cordoned_nonce():
     with create_two_signer_cluster("--allow-counterparty", "--signer-replicas", 2) as cluster:
         signer = recover_signer(cluster)

@@ -9,7 +9,7 @@ accept it. `--control` leaves out the restart.
 import threading
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import build_request, open_channel, recover_signer, try_call
 from support.cluster import Cluster, write_topology
 from support.concurrency import wait_until
@@ -18,7 +18,6 @@ from support.processes import get_process
 OUTAGE_S = 3
 
 
-@known_issue
 def test_reestablish_during_group_restart_fails_channel():
     topology = write_topology(list("abc"), {"g": ["b", "c"]}, {"t": ["a", "g"]})
     with Cluster(topology, "--allow-counterparty") as cluster:

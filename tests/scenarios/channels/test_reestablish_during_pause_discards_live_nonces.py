@@ -10,7 +10,7 @@ import signal
 import threading
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import negotiate_splice, open_channel, recover_signer, try_call
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -19,7 +19,6 @@ from support.processes import get_process, suspend_process
 PAUSE_S = 3
 
 
-@known_issue
 def test_reestablish_during_pause_discards_live_nonces():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer = recover_signer(cluster)

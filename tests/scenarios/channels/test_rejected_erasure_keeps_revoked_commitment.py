@@ -7,14 +7,13 @@ complete signature of commitment 0. `--control` leaves out the start with that t
 
 import json
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import build_request, open_channel, recover_signer, try_call
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
 from support.config import get_config_path
 
 
-@known_issue
 def test_rejected_erasure_keeps_revoked_commitment():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         with recover_signer(cluster) as signer:

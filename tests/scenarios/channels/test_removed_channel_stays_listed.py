@@ -5,12 +5,11 @@ lost their reservations.
 With `--control` no signer restarts.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony, Channels
 from support.concurrency import wait_until
 
 
-@known_issue
 def test_removed_channel_stays_listed() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

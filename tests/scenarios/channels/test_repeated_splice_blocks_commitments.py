@@ -11,7 +11,7 @@ import signal
 
 import grpc
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import build_request
 from support.channel_service import ChannelService
 from support.cluster import create_two_signer_cluster
@@ -19,7 +19,6 @@ from support.processes import get_process, suspend_process
 from support.protobuf import encode_field
 
 
-@known_issue
 def test_repeated_splice_blocks_commitments():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         service, process = ChannelService(cluster), get_process(cluster, "a")

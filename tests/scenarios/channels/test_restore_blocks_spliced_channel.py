@@ -6,7 +6,7 @@ A splice is signed before the backup, and locks after the restore. The manual se
 `reestablish` must work without it. `--control` locks the splice before the backup.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import (
     build_request,
     negotiate_splice,
@@ -19,7 +19,6 @@ from support.processes import restart_with_log
 from support.recovery import create_backup, recover_store, restore_backup
 
 
-@known_issue
 def test_restore_blocks_spliced_channel():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer, coordinator = recover_signer(cluster), cluster.find_processes("coordinator")[0]

@@ -2,15 +2,16 @@
 erased.
 
 Step 3 of "A lost store" is "Have the clients repeat their erasures". The node does all that
-`ChannelSigner` offers: it restarts, reconnects, is updated, and even removes the channel. The
-operator then sets `repeated_erasures`. `--control` takes the backup after the revocation.
+`ChannelSigner` offers: it restarts, repeats its erasures, reconnects, is updated, and removes the
+channel. The operator then sets `repeated_erasures`.
+`--control` takes the backup after the revocation.
 """
 
 import json
 import re
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import build_request, open_channel, recover_signer, try_call
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
@@ -20,7 +21,6 @@ from support.python_client import create_client
 from support.recovery import create_backup, recover_store, restore_backup
 
 
-@known_issue
 def test_restore_keeps_revoked_commitments():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         coordinator = cluster.find_processes("coordinator")[0]
@@ -46,6 +46,7 @@ def test_restore_keeps_revoked_commitments():
         restart_with_log(cluster, coordinator)
         sign_sessions("second-")
         with recover_signer(cluster) as signer:
+            signer.repeat_erasures()
             nonce = signer.reestablish(1, [funding.id])[0].next_nonce
             signer.revoke(signer.accept_local_commitment(2, [build_request(funding, nonce)]))
             signer.remove_channel(funding.id.channel)

@@ -10,7 +10,7 @@ takes the backup after the signature.
 import dataclasses
 import re
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import negotiate_splice, open_channel, recover_signer, try_call
 from support.cluster import create_two_signer_cluster
 from support.config import set_store_options
@@ -18,7 +18,6 @@ from support.processes import restart_with_log
 from support.recovery import create_backup, recover_store, restore_backup
 
 
-@known_issue
 def test_restore_strands_signed_splice():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer, coordinator = recover_signer(cluster), cluster.find_processes("coordinator")[0]

@@ -11,7 +11,7 @@ import dataclasses
 import time
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import negotiate_splice, open_channel, recover_signer, try_call
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -20,7 +20,6 @@ from support.python_client import create_client
 RETENTION_S = 10
 
 
-@known_issue
 def test_retention_strands_signed_splice():
     options = () if IS_CONTROL else ("--retention-s", RETENTION_S)
     with create_two_signer_cluster("--allow-counterparty", *options) as cluster:

@@ -13,7 +13,7 @@ import sqlite3
 from pathlib import Path
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import (
     build_request,
     is_valid_signature,
@@ -44,7 +44,6 @@ def run_node(cluster, pipe):
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-@known_issue
 def test_sqlite_backup_in_node_process_loses_commitments():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         receiver, sender = multiprocessing.Pipe(duplex=False)

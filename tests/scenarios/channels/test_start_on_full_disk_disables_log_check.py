@@ -11,7 +11,7 @@ import subprocess
 from pathlib import Path
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import build_request, open_channel, try_call
 from support.cluster import create_two_signer_cluster
 from support.python_client import create_client
@@ -19,7 +19,6 @@ from support.python_client import create_client
 UPDATE_COUNT = 10
 
 
-@known_issue
 def test_start_on_full_disk_disables_log_check():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         client, volume = create_client(cluster), Path(cluster.directory.name) / "volume"

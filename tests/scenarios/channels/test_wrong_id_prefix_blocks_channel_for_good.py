@@ -9,7 +9,7 @@ import re
 import secrets
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import build_request, open_channel, recover_signer, try_call
 from support.cluster import create_two_signer_cluster
 from support.config import get_config_path
@@ -18,7 +18,6 @@ from support.processes import reload_config
 ID_PREFIX = "lightning-"
 
 
-@known_issue
 def test_wrong_id_prefix_blocks_channel_for_good():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         coordinator = cluster.find_processes("coordinator")[0]

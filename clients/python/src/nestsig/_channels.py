@@ -142,7 +142,7 @@ class AsyncChannelSigner:
         return models.parse_new_funding(reply)
 
     async def reserve_spend_nonce(self, funding: FundingId) -> bytes:
-        """Return a new nonce for a close of `funding`, or for a splice's input."""
+        """Return an unused nonce for a close of `funding`, or for a splice's input."""
         reply = await self._submit_call("reserve_spend_nonce", funding=encode_funding(funding))
         return bytes.fromhex(reply)
 
@@ -179,6 +179,10 @@ class AsyncChannelSigner:
     async def remove_channel(self, channel: int) -> None:
         """Delete a closed or unfunded channel with its signatures, and free its nonces."""
         await self._submit_call("remove_channel", channel=channel)
+
+    async def repeat_erasures(self) -> None:
+        """Erase the sessions that a restored record store has brought back."""
+        await self._submit_call("repeat_erasures")
 
     async def wait_for_lost_nonces(self) -> list[int]:
         """Wait until announced nonces are lost, and return the channels to reconnect.
@@ -268,3 +272,4 @@ class ChannelSigner:
     close = wrap_method(AsyncChannelSigner.close)
     get_commitment_signature = wrap_method(AsyncChannelSigner.get_commitment_signature)
     remove_channel = wrap_method(AsyncChannelSigner.remove_channel)
+    repeat_erasures = wrap_method(AsyncChannelSigner.repeat_erasures)

@@ -70,6 +70,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let client_options = ClientOptions {
         timeout_ms: Some(arguments.timeout_ms),
         waits_for_connection: false,
+        allows_expired_certificate: true,
         ..ClientOptions::default()
     };
     run_process(count_cores().min(MAX_THREAD_COUNT), async move |mut signals| {

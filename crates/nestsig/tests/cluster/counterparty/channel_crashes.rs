@@ -3,6 +3,7 @@
 //! Every round trip to nestsig lies between two writes, so it also crashes before and after each of those.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicIsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -70,7 +71,9 @@ impl Storage for CrashingStorage {
         storage.write_record(channel, record).await?;
         let signatures =
             text.split('"').filter_map(|field| hex::decode(field).ok()?.try_into().ok());
-        *observer.signatures.lock().unwrap() = signatures.collect();
+        if channel != ChannelId::MAX {
+            *observer.signatures.lock().unwrap() = signatures.collect();
+        }
         Ok(observer.pass_crash_point()?)
     }
 
@@ -86,6 +89,7 @@ impl Storage for CrashingStorage {
 struct Run {
     client: Client,
     path: PathBuf,
+    key_indexes: Range<u32>,
     node: Node,
     observer: Arc<Observer>,
     /// The IDs that are known to be no session with a result.
@@ -101,7 +105,8 @@ impl Run {
     async fn recover_signer(&self) -> Result<ChannelSigner> {
         let storage =
             CrashingStorage(SqliteStorage::open(&self.path).unwrap(), self.observer.clone());
-        let options = SignerOptions { id_prefix: ID_PREFIX.into(), ..SignerOptions::new(TREE) };
+        let (id_prefix, key_indexes) = (ID_PREFIX.into(), self.key_indexes.clone());
+        let options = SignerOptions { id_prefix, key_indexes, ..SignerOptions::new(TREE) };
         Ok(ChannelSigner::recover(self.client.clone(), storage, options).await?)
     }
 
@@ -238,7 +243,9 @@ async fn crash_at_every_point(is_peer_replaying: bool, restarted_names: &[&'stat
             }
         };
         let path = directory.join(format!("channels-{point_index}.db"));
-        let run = Run { client: client.clone(), path, node, observer, ended_ids: BTreeSet::new() };
+        let key_indexes = 1_000 * point_index as u32..1_000 * (point_index as u32 + 1);
+        let (client, ended_ids) = (client.clone(), BTreeSet::new());
+        let run = Run { client, path, key_indexes, node, observer, ended_ids };
         tokio::spawn(run.run_channel(point_index, restart))
     });
     let mut runs = runs.buffered(CONCURRENCY).enumerate();

@@ -1,13 +1,15 @@
 //! What `ChannelSigner` refuses, and how it handles lost nonces and outages.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use nestsig_channel::{
     ChannelSigner, Error, FundingId, NewFunding, PartialSignature, PublicNonce, SignerOptions,
     SigningRequest, SqliteStorage,
 };
-use nestsig_client::{Client, ClientOptions};
+use nestsig_client::{Client, ClientOptions, Taproot};
 use nestsig_example_channel::counterparty::Counterparty;
+use nestsig_example_channel::{Node, Operation};
 use nestsig_harness::Cluster;
 
 use super::fixture::{TREE, start_channel_cluster};
@@ -197,4 +199,96 @@ async fn changed_range_never_reuses_a_key_index() {
         assert_eq!(channel, expected);
         signer.remove_channel(channel).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn empty_storage_opens_no_channel_in_the_range_of_another() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let signer = recover_signer(&cluster, &client, SignerOptions::new(TREE)).await.unwrap();
+    signer.remove_channel(signer.open().await.unwrap().id.channel).await.unwrap();
+    for (first_index, is_refused) in [(0, true), (0, true), (100, false)] {
+        let storage = SqliteStorage::open(cluster.directory().join("empty.db")).unwrap();
+        let options = SignerOptions { key_indexes: first_index..200, ..SignerOptions::new(TREE) };
+        let other = ChannelSigner::recover(client.clone(), storage, options).await.unwrap();
+        assert_eq!(matches!(other.open().await, Err(Error::Storage(_))), is_refused);
+    }
+}
+
+/// Copies of the calls that a node has made before a splice arrive after each of the splice's steps.
+#[tokio::test]
+async fn delayed_calls_do_not_affect_a_later_splice() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let signer = recover_signer(&cluster, &client, SignerOptions::new(TREE)).await.unwrap();
+    let (peer, nonce) = Peer::open_channel(&signer).await;
+    let id = peer.id;
+    let aborted = Peer::join_funding(&signer, &signer.splice(id.channel).await.unwrap()).await;
+    signer.retain_fundings(vec![id]).await.unwrap();
+    let new = signer.splice(id.channel).await.unwrap();
+    assert_ne!(new.id, aborted.id);
+    assert_eq!(signer.splice(id.channel).await.unwrap().id, new.id);
+    let splice = Peer::join_funding(&signer, &new).await;
+    let deliver_delayed_calls = async || {
+        signer.reestablish(0, vec![id]).await.unwrap();
+        signer.retain_fundings(vec![id]).await.unwrap();
+        signer.splice(id.channel).await.unwrap();
+        signer.reserve_spend_nonce(id).await.unwrap();
+        let result = signer.retain_fundings(vec![id, aborted.id]).await;
+        assert_invalid_call(result, "does not exist");
+    };
+
+    deliver_delayed_calls().await;
+    let input = peer.sign_commitment(9, signer.reserve_spend_nonce(id).await.unwrap()).remove(0);
+    deliver_delayed_calls().await;
+    drop(signer.accept_local_commitment(0, splice.sign_commitment(0, new.nonce)).await.unwrap());
+    deliver_delayed_calls().await;
+    let unsigned_input = SigningRequest { counterparty_signature: None, ..input.clone() };
+    signer.sign_splice_input(new.id, unsigned_input).await.unwrap();
+    deliver_delayed_calls().await;
+    assert!(splice.has_signature(&signer, 0).await);
+    let invalid_input = input.clone().with_counterparty_signature(PartialSignature([1; 32]));
+    let result = signer.sign_splice_input(new.id, invalid_input).await;
+    assert!(matches!(result, Err(Error::InvalidSignature)), "{result:?}");
+    let signature = signer.sign_splice_input(new.id, input).await.unwrap().signature.unwrap();
+    peer.counterparty.verify_signature(signature, [9; 32]).unwrap();
+
+    let requests =
+        [peer.sign_commitment(1, nonce), splice.sign_commitment(1, new.next_nonce.unwrap())];
+    let accepted = signer.accept_local_commitment(1, requests.concat()).await.unwrap();
+    let nonces = signer.revoke(&accepted).await.unwrap();
+    assert_eq!(Vec::from_iter(nonces.iter().map(|entry| entry.funding)), [id, new.id]);
+}
+
+#[tokio::test]
+async fn signature_for_a_nonce_that_a_delayed_call_has_replaced_is_not_invalid() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let signer = recover_signer(&cluster, &client, SignerOptions::new(TREE)).await.unwrap();
+    let (peer, lost_nonce) = Peer::open_channel(&signer).await;
+    cluster.restart_process("bob", 0).await.unwrap();
+    signer.wait_for_lost_nonces().await.unwrap();
+    let nonce = signer.reestablish(0, vec![peer.id]).await.unwrap()[0].next_nonce;
+    let result = signer.accept_local_commitment(1, peer.sign_commitment(1, lost_nonce)).await;
+    assert!(matches!(result, Err(Error::ReconnectRequired(_))), "{result:?}");
+    drop(signer.accept_local_commitment(1, peer.sign_commitment(1, nonce)).await.unwrap());
+}
+
+/// The example's peer fails the run if the node aborts a splice after the peer's `tx_signatures`.
+#[tokio::test]
+async fn splice_is_aborted_safely_if_the_nonce_of_its_input_is_lost() {
+    let (cluster, client) = start_channel_cluster(&[]).await;
+    let signer = recover_signer(&cluster, &client, SignerOptions::new(TREE)).await.unwrap();
+    let wallet_key = client.get_key(TREE, None, Some(Taproot::BIP86)).await.unwrap().public_key;
+    let mut node = Node::new(&wallet_key).unwrap();
+    node.run_operation(&signer, Operation::Open, true).await.unwrap();
+    // The node stops after its second write, which follows its commitment on the splice.
+    let hook_count = AtomicUsize::new(0);
+    node.set_write_hook(move || {
+        anyhow::ensure!(hook_count.fetch_add(1, Ordering::SeqCst) != 3, "crashed");
+        Ok(())
+    });
+    node.run_operation(&signer, Operation::Splice(1), true).await.unwrap_err();
+    cluster.restart_process("bob", 0).await.unwrap();
+    node.run_operation(&signer, Operation::Splice(1), false).await.unwrap();
+    assert!(node.get_reconnection_count() > 0);
+    node.run_operation(&signer, Operation::Pay(1), true).await.unwrap();
+    node.verify_latest_commitment(&signer).await.unwrap();
 }

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::{TapSighashType, consensus};
+use nestsig_client::Client;
 use nestsig_config::files;
 use serde_json::json;
 
@@ -78,12 +79,15 @@ pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
         .with_context(|| format!("cannot read the PSBT {}", file.display()))?;
     let spent_outputs = list_spent_outputs(&document.psbt)?;
     output.as_deref().map(check_output).transpose()?;
-    common.run_with_timeout(arguments.timeout_ms, async |client| {
-        let report = sign_inputs(&client, &arguments, &mut document.psbt, &spent_outputs).await?;
+    let sign_and_write = async |client: &Client, unwritten_nonce_ids: &mut Vec<String>| {
+        let psbt = &mut document.psbt;
+        let report =
+            sign_inputs(client, &arguments, psbt, &spent_outputs, unwritten_nonce_ids).await?;
         let bytes = document.serialize()?;
         if let Some(path) = output {
             check_output(path)?;
             files::replace_public_file(path, &bytes)?;
+            unwritten_nonce_ids.clear();
         }
         let (psbt, text) = (document.psbt, BASE64_STANDARD.encode(bytes));
         if common.json {
@@ -98,7 +102,15 @@ pub(super) fn run(Command::Sign(arguments): Command) -> Result<()> {
         } else if output.is_none() {
             print_line(text)?;
         }
-        Ok(())
+        anyhow::Ok(())
+    };
+    common.run_with_timeout(arguments.timeout_ms, async |client| {
+        let mut unwritten_nonce_ids = Vec::new();
+        let result = sign_and_write(&client, &mut unwritten_nonce_ids).await;
+        if result.is_err() {
+            musig::release_nonces(&client, unwritten_nonce_ids).await;
+        }
+        result
     })
 }
 

@@ -40,12 +40,14 @@ struct Plan {
     reservations: Vec<usize>,
 }
 
-/// Adds signatures, and the nonces and partial signatures of BIP-373, to `psbt`.
+/// Adds signatures, and the nonces and partial signatures of BIP-373, to `psbt`. It adds the IDs of
+/// its reservations to `new_nonce_ids`, also if it fails.
 pub(super) async fn sign_inputs(
     client: &Client,
     arguments: &Arguments,
     psbt: &mut Psbt,
     spent_outputs: &[TxOut],
+    new_nonce_ids: &mut Vec<String>,
 ) -> Result<Report> {
     let own_inputs = find_own_inputs(client, arguments, psbt, spent_outputs)?;
     let requests = build_requests(arguments, psbt, spent_outputs, &own_inputs)?;
@@ -89,8 +91,7 @@ pub(super) async fn sign_inputs(
             None => task.signature = Some(session.signature().try_into()?),
         }
     }
-    // Last of the calls that can fail, so that a failure leaves no reservation without a PSBT.
-    reserve_nonces(client, arguments, psbt, &tasks, &plan.reservations).await?;
+    reserve_nonces(client, arguments, psbt, &tasks, &plan.reservations, new_nonce_ids).await?;
     musig::release_nonces(client, replaced_nonce_ids).await;
 
     for (index, Task { own_input, message, mut signature }) in tasks {
@@ -213,32 +214,26 @@ impl Plan {
     }
 }
 
-/// Adds a reserved nonce to each input in `indexes`. After a failure it releases all of them.
+/// Adds a reserved nonce to each input in `indexes`. Their IDs go to `nonce_ids` first.
 async fn reserve_nonces(
     client: &Client,
     arguments: &Arguments,
     psbt: &mut Psbt,
     tasks: &BTreeMap<usize, Task>,
     indexes: &[usize],
+    nonce_ids: &mut Vec<String>,
 ) -> Result<()> {
     let reservations = indexes.iter().filter_map(|index| {
         let OwnInput { channel, joint_key, .. } = &tasks[index].own_input;
         Some(((arguments.generate_id(), (*channel)?), (*index, joint_key.as_ref()?)))
     });
     let (reservations, inputs): (Vec<_>, Vec<_>) = reservations.unzip();
-    let nonce_ids = Vec::from_iter(reservations.iter().map(|(nonce_id, _)| nonce_id.clone()));
+    *nonce_ids = Vec::from_iter(reservations.iter().map(|(nonce_id, _)| nonce_id.clone()));
     let results = client.reserve_nonces(&arguments.tree, reservations).await;
-    for (((index, key), nonce_id), result) in inputs.into_iter().zip(&nonce_ids).zip(results) {
-        match result {
-            Ok(reservation) => {
-                key.add_reservation(&mut psbt.inputs[index], nonce_id, &reservation.public_nonce)
-            }
-            Err(error) => {
-                musig::release_nonces(client, nonce_ids.clone()).await;
-                return Err(error)
-                    .with_context(|| format!("input {index}: cannot reserve a nonce"));
-            }
-        }
+    for (((index, key), nonce_id), result) in inputs.into_iter().zip(&*nonce_ids).zip(results) {
+        let reservation =
+            result.with_context(|| format!("input {index}: cannot reserve a nonce"))?;
+        key.add_reservation(&mut psbt.inputs[index], nonce_id, &reservation.public_nonce);
     }
     Ok(())
 }
