@@ -220,9 +220,12 @@ impl Channels {
         })
     }
 
-    fn take_lost_channels(&self) -> PyResult<Vec<ChannelId>> {
-        self.get_signer()?;
-        Ok(std::mem::take(&mut lock_mutex(&self.lost_channels)))
+    /// Returns a result in JSON. A wait with a short timeout ends before its task has run.
+    fn take_lost_channels(&self) -> PyResult<String> {
+        let result = self.get_signer()?.take_lost_channels().map(|channels| {
+            json!([std::mem::take(&mut *lock_mutex(&self.lost_channels)), channels].concat())
+        });
+        CallResult(result).take_json()
     }
 
     /// Without the GIL, because SQLite's thread may wait for a thread that forks.

@@ -76,10 +76,13 @@ impl v1::channel_signer_server::ChannelSigner for Calls {
     ) -> Reply<v1::NextLocalNonces> {
         let v1::ReestablishRequest { number, fundings } = request.into_inner();
         // A loss during the call must stay reported.
-        if let Some(id) = fundings.first() {
-            self.lost_channels.remove_channel(id.channel);
+        let report_count = self.lost_channels.get_report_count();
+        let channel = fundings.first().map(|id| id.channel);
+        let result = self.signer.reestablish(number, parse_fundings(fundings)).await;
+        if let Some(channel) = channel.filter(|_| result.is_ok()) {
+            self.lost_channels.remove_channel(channel, report_count);
         }
-        create_reply(self.signer.reestablish(number, parse_fundings(fundings)).await)
+        create_reply(result)
     }
 
     async fn splice(&self, request: Request<v1::Channel>) -> Reply<v1::NewFunding> {
@@ -135,7 +138,7 @@ impl v1::channel_signer_server::ChannelSigner for Calls {
     async fn remove_channel(&self, request: Request<v1::Channel>) -> Reply<v1::Empty> {
         let channel = require_field("channel", request.get_ref().channel)?;
         let result = self.signer.remove_channel(channel).await;
-        self.lost_channels.remove_channel(channel);
+        self.lost_channels.remove_channel(channel, u64::MAX);
         create_reply(result.map(|()| v1::Empty {}))
     }
 

@@ -36,9 +36,16 @@ impl LostChannels {
         }
     }
 
-    pub(crate) fn remove_channel(&self, channel: ChannelId) {
-        self.0.send_if_modified(|reports| {
-            reports.indexes.remove(&channel);
+    pub(crate) fn get_report_count(&self) -> u64 {
+        self.0.borrow().count
+    }
+
+    /// Removes the report of `channel` if it is among the first `report_count`.
+    pub(crate) fn remove_channel(&self, channel: ChannelId, report_count: u64) {
+        self.0.send_if_modified(|Reports { indexes, .. }| {
+            if indexes.get(&channel).is_some_and(|index| *index < report_count) {
+                indexes.remove(&channel);
+            }
             false
         });
     }

@@ -18,6 +18,7 @@ use crate::losses::Losses;
 use crate::quota::Quota;
 use crate::record::{Garbage, Key, Nonce, Purpose, Record, Session, tag_session_id};
 use crate::service::{Failure, Service, classify_error, is_nonce_id_unusable, parse_field};
+use crate::signature::is_valid_nonce;
 use crate::{
     ChannelId, Error, FundingId, LocalNonces, NewFunding, NonceSource, PublicNonce, Result,
     SigningRequest, SigningResult, Storage,
@@ -246,12 +247,16 @@ impl Channel {
         Ok(output_key)
     }
 
-    /// Replaces the `description` of `request`, if it has one, by `policy_data`.
+    /// Checks the peer's nonce, and replaces the `description` of `request`, if it has one, by
+    /// `policy_data`.
     pub(crate) async fn encode_description(
         &mut self,
         request: &mut SigningRequest,
         kind: TransactionKind,
     ) -> Result<()> {
+        if request.counterparty_signature.is_some() && !is_valid_nonce(request.counterparty_nonce) {
+            return Err(Error::InvalidSignature);
+        }
         let Some(description) = request.description.take() else { return Ok(()) };
         let funding = self.record.get_funding(request.funding)?;
         let key = funding.get_counterparty_key(request.funding)?;

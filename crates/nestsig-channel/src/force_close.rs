@@ -3,11 +3,15 @@
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::record::Record;
+use crate::record::{Key, Record};
+use crate::signature::is_valid_signature;
 use crate::{ChannelId, Error, FundingId, Result};
 
+#[derive(Clone, Copy)]
 struct Entry {
     sequence: u32,
+    key: Key,
+    counterparty_key: Option<Key>,
     sighash: [u8; 32],
     signature: [u8; 64],
 }
@@ -21,6 +25,8 @@ impl StoredSignatures {
         let entries = record.fundings.iter().flat_map(|(&sequence, funding)| {
             funding.commitments.iter().map(move |commitment| Entry {
                 sequence,
+                key: funding.key,
+                counterparty_key: funding.counterparty_key,
                 sighash: commitment.sighash,
                 signature: commitment.signature,
             })
@@ -32,14 +38,20 @@ impl StoredSignatures {
     }
 
     pub(crate) fn get_signature(&self, funding: FundingId, sighash: [u8; 32]) -> Result<[u8; 64]> {
-        let channels = self.lock_entries();
-        let mut entries = channels.get(&funding.channel).into_iter().flatten();
-        let entry =
-            entries.find(|entry| (entry.sequence, entry.sighash) == (funding.sequence, sighash));
-        entry.map(|entry| entry.signature).ok_or_else(|| {
+        let is_selected =
+            |entry: &&Entry| (entry.sequence, entry.sighash) == (funding.sequence, sighash);
+        let entry = (self.lock_entries().get(&funding.channel))
+            .and_then(|entries| entries.iter().find(is_selected).copied());
+        let Some(Entry { key, counterparty_key, signature, .. }) = entry else {
             let sighash = hex::encode(sighash);
-            Error::InvalidCall(format!("sighash: {funding} has no unrevoked commitment {sighash}"))
-        })
+            let message = format!("sighash: {funding} has no unrevoked commitment {sighash}");
+            return Err(Error::InvalidCall(message));
+        };
+        if !counterparty_key.is_some_and(|other| is_valid_signature(key, other, sighash, signature))
+        {
+            return Err(Error::Storage(format!("the signature of {funding} is damaged").into()));
+        }
+        Ok(signature)
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, HashMap<ChannelId, Box<[Entry]>>> {

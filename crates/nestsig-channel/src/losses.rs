@@ -64,17 +64,20 @@ impl Losses {
         parse_field("public_nonce", &reservation.public_nonce).map(PublicNonce)
     }
 
+    pub(crate) fn take_channels(&self) -> Result<Vec<ChannelId>> {
+        let mut nonce_ids = self.watcher.take_result().transpose()?.unwrap_or_default();
+        nonce_ids.extend(self.watcher.take_ended_ids());
+        let channels = self.lock_channels();
+        let channels = nonce_ids.iter().filter_map(|id| channels.get(id).copied());
+        Ok(BTreeSet::from_iter(channels).into_iter().collect())
+    }
+
     /// Cancel safe.
     pub(crate) async fn wait_for_channels(&self) -> Result<Vec<ChannelId>> {
         loop {
-            let mut nonce_ids = self.watcher.take_result().transpose()?.unwrap_or_default();
-            nonce_ids.extend(self.watcher.take_ended_ids());
-            let channels: BTreeSet<_> = {
-                let channels = self.lock_channels();
-                nonce_ids.iter().filter_map(|id| channels.get(id).copied()).collect()
-            };
+            let channels = self.take_channels()?;
             if !channels.is_empty() {
-                return Ok(channels.into_iter().collect());
+                return Ok(channels);
             }
             let _ =
                 tokio::time::timeout(ENDED_CHECK_INTERVAL, self.watcher.wait_for_result()).await;

@@ -25,7 +25,8 @@ const KEY_INDEX_COUNT: u32 = 1 << 31;
 /// An ID has at most 128 characters, and ends in a UUID.
 const MAX_ID_PREFIX_LENGTH: usize = 128 - UUID_LENGTH;
 
-type ChannelTable = BTreeMap<ChannelId, Arc<tokio::sync::Mutex<Channel>>>;
+/// An entry is the parser's error if its record is damaged, which must not affect other channels.
+type ChannelTable = BTreeMap<ChannelId, Result<Arc<tokio::sync::Mutex<Channel>>, String>>;
 
 /// The settings of a [`ChannelSigner`].
 #[derive(Clone, Debug)]
@@ -96,25 +97,29 @@ impl ChannelSigner {
         let mut records = storage.load_records().await.map_err(Error::Storage)?;
         let claim = records.extract_if(.., |(id, _)| *id == CLAIM_RECORD_ID).next();
         let claim = match claim {
-            Some((id, bytes)) => Some(parse_record(id, &bytes)?),
+            Some((_, bytes)) => Some(serde_json::from_slice(&bytes).unwrap_or_default()),
             None => (!records.is_empty()).then(Claim::default),
         };
         let (storage, key_range) = (Box::new(storage), KeyRange::new(claim));
         let (quota, signatures) = Default::default();
         let context = Arc::new(Context { service, storage, losses, key_range, quota, signatures });
-        let (mut channels, mut is_tree_checked) = (ChannelTable::new(), false);
+        let (mut channels, mut has_tree_key) = (ChannelTable::new(), None);
         for (id, bytes) in records {
-            let record: Record = parse_record(id, &bytes)?;
-            if let Some(funding) = record.fundings.values().next().filter(|_| !is_tree_checked) {
-                ensure_valid!(
-                    context.service.derive_funding_key(funding.key_index)? == funding.key,
-                    "tree: the stored channel {id} has another tree's key than {:?}",
-                    context.service.options.tree
-                );
-                is_tree_checked = true;
+            let record =
+                serde_json::from_slice::<Record>(&bytes).map_err(|error| error.to_string());
+            let funding = record.as_ref().ok().and_then(|record| record.fundings.values().next());
+            if let Some(funding) = funding.filter(|_| has_tree_key != Some(true)) {
+                let key = context.service.derive_funding_key(funding.key_index);
+                has_tree_key = Some(key.is_ok_and(|key| key == funding.key));
             }
-            channels.insert(id, Arc::new(Channel::new(context.clone(), id, record).into()));
+            let channel = record.map(|record| Channel::new(context.clone(), id, record));
+            channels.insert(id, channel.map(|channel| Arc::new(channel.into())));
         }
+        ensure_valid!(
+            has_tree_key != Some(false),
+            "tree: each stored channel has another tree's key than {:?}",
+            context.service.options.tree
+        );
         Ok(Self { context, channels: Arc::new(Mutex::new(channels)) })
     }
 
@@ -143,7 +148,7 @@ impl ChannelSigner {
                     !channels.contains_key(&id),
                     "storage: its counter returned the index {id}, which is in use"
                 );
-                channels.insert(id, channel.clone());
+                channels.insert(id, Ok(channel.clone()));
             }
             let result = guard.add_funding(id).await;
             if result.is_err() && guard.record.is_removed() {
@@ -319,6 +324,7 @@ impl ChannelSigner {
         funding: FundingId,
         sighash: [u8; 32],
     ) -> Result<[u8; 64]> {
+        self.get_channel(funding.channel)?;
         self.context.signatures.get_signature(funding, sighash)
     }
 
@@ -327,7 +333,7 @@ impl ChannelSigner {
     pub async fn repeat_erasures(&self) -> Result<()> {
         let service = &self.context.service;
         let mut inventory = Inventory { end_id: service.generate_id(), ..Inventory::default() };
-        let channels = Vec::from_iter(self.lock_channels().values().cloned());
+        let channels = Vec::from_iter(self.lock_channels().values().flatten().cloned());
         for channel in channels {
             let record = &channel.lock().await.record;
             inventory.used_ids.extend(record.iter_session_ids().cloned());
@@ -340,8 +346,15 @@ impl ChannelSigner {
     /// Deletes `channel` with its signatures, and frees its nonces. Call it once the closing
     /// transaction is final, or the channel was never funded. An unknown channel is no error.
     pub async fn remove_channel(&self, channel: ChannelId) -> Result<()> {
-        if !self.lock_channels().contains_key(&channel) {
-            return Ok(());
+        let is_damaged = self.lock_channels().get(&channel).map(Result::is_err);
+        match is_damaged {
+            None => return Ok(()),
+            Some(true) => {
+                self.context.storage.write_record(channel, None).await.map_err(Error::Storage)?;
+                self.lock_channels().remove(&channel);
+                return Ok(());
+            }
+            Some(false) => {}
         }
         let signer = self.clone();
         self.run_call(channel, move |mut guard| async move {
@@ -358,6 +371,11 @@ impl ChannelSigner {
         self.context.losses.wait_for_channels().await
     }
 
+    /// Returns what [`Self::wait_for_lost_nonces`] would return without waiting, which may be nothing.
+    pub fn take_lost_channels(&self) -> Result<Vec<ChannelId>> {
+        self.context.losses.take_channels()
+    }
+
     async fn run_call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         channel: ChannelId,
@@ -369,21 +387,21 @@ impl ChannelSigner {
     }
 
     async fn lock_channel(&self, id: ChannelId) -> Result<OwnedMutexGuard<Channel>> {
+        Ok(self.get_channel(id)?.lock_owned().await)
+    }
+
+    fn get_channel(&self, id: ChannelId) -> Result<Arc<tokio::sync::Mutex<Channel>>> {
         let channel = self.lock_channels().get(&id).cloned();
         let channel =
             channel.ok_or_else(|| Error::InvalidCall(format!("channel {id} does not exist")))?;
-        Ok(channel.lock_owned().await)
+        channel.map_err(|cause| {
+            Error::Storage(format!("the record of channel {id} is invalid: {cause}").into())
+        })
     }
 
     fn lock_channels(&self) -> MutexGuard<'_, ChannelTable> {
         self.channels.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn parse_record<T: serde::de::DeserializeOwned>(id: ChannelId, bytes: &[u8]) -> Result<T> {
-    serde_json::from_slice(bytes).map_err(|error| {
-        Error::Storage(format!("the record of channel {id} is invalid: {error}").into())
-    })
 }
 
 /// A cancelled call could leave a write in progress, which might overwrite a later one.

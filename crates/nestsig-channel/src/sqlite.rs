@@ -89,7 +89,11 @@ impl Drop for SqliteStorage {
 fn open_database(path: &Path) -> Result<Database, Error> {
     nestsig_sqlite::create_if_absent(path)?;
     let _guard = delay_fork();
-    let mut database = Database::open(path, Access::Exclusive)?;
+    let mut database = match Database::open(path, Access::Exclusive) {
+        // A force close only reads.
+        Err(error) if error.is_unwritable_volume() => Database::open_read_only(path)?,
+        result => result?,
+    };
     // It overwrites the signatures of revoked commitments.
     database.get_connection().pragma_update(None, "secure_delete", true)?;
     if !database.get_connection().table_exists(None, "nestsig_channels")? {

@@ -1,6 +1,9 @@
 //! The crate's error type.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
+
+use rusqlite::ErrorCode;
 
 use crate::digest::MARKER_TABLE;
 
@@ -25,4 +28,15 @@ pub enum Error {
     Io(#[from] std::io::Error),
     #[error(transparent)]
     Sqlite(#[from] rusqlite::Error),
+}
+
+impl Error {
+    /// Returns whether the volume is read-only, or a file could not be created on it.
+    pub fn is_unwritable_volume(&self) -> bool {
+        match self {
+            Self::Io(error) => error.kind() == ErrorKind::ReadOnlyFilesystem,
+            Self::Sqlite(error) => error.sqlite_error_code() == Some(ErrorCode::CannotOpen),
+            _ => false,
+        }
+    }
 }

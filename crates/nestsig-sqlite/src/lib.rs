@@ -20,6 +20,7 @@ mod watermark;
 use std::fs::OpenOptions;
 use std::io::ErrorKind;
 use std::ops::Deref;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -83,16 +84,34 @@ struct Writer {
 impl Database {
     /// Locks and verifies the existing file `path`. A refused file and its log stay as they are.
     pub fn open(path: &Path, access: Access) -> Result<Self> {
+        Self::open_with_mode(path, access, true)
+    }
+
+    /// Like [`Self::open`], for a volume on which no file can be written or created. Every write fails.
+    pub fn open_read_only(path: &Path) -> Result<Self> {
+        Self::open_with_mode(path, Access::Exclusive, false)
+    }
+
+    fn open_with_mode(path: &Path, access: Access, is_writable: bool) -> Result<Self> {
         // SQLite keeps the log beside the target of a link, and reads `:memory:` as no file.
         let path = path.canonicalize()?;
-        let lock = Lock::acquire(&path, access)?;
+        let lock = Lock::acquire(&path, access, is_writable)?;
         let has_log = append_suffix(&path, LOG_SUFFIX).metadata().is_ok_and(|log| log.len() > 0);
-        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE;
+        let bytes = path.as_os_str().as_bytes().iter();
+        let mut uri =
+            format!("file:{}?", String::from_iter(bytes.map(|byte| format!("%{byte:02x}"))));
+        uri += match (is_writable, has_log) {
+            (true, _) => "mode=rw",
+            (false, true) => "mode=ro",
+            // Any other connection creates a log.
+            (false, false) => "mode=ro&immutable=1",
+        };
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_URI;
         let connection = match access {
-            Access::WithReaders => Connection::open_with_flags(&path, flags)?,
+            Access::WithReaders => Connection::open_with_flags(&uri, flags)?,
             Access::Exclusive => {
                 // SQLite's own lock would conflict with `lock`.
-                let connection = Connection::open_with_flags_and_vfs(&path, flags, "unix-none")?;
+                let connection = Connection::open_with_flags_and_vfs(&uri, flags, "unix-none")?;
                 connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
                 connection
             }

@@ -34,10 +34,11 @@ pub(crate) struct Lock {
 }
 
 impl Lock {
-    pub(crate) fn acquire(path: &Path, access: Access) -> Result<Self> {
-        let file = File::options().read(true).write(true).open(path)?;
+    pub(crate) fn acquire(path: &Path, access: Access, is_writable: bool) -> Result<Self> {
+        let file = File::options().read(true).write(is_writable).open(path)?;
         let result = match access {
-            Access::Exclusive => set_record_lock(&file, libc::F_WRLCK),
+            Access::Exclusive if is_writable => set_record_lock(&file, libc::F_WRLCK),
+            Access::Exclusive => set_record_lock(&file, libc::F_RDLCK),
             Access::WithReaders => file.try_lock(),
         };
         result.map_err(|error| match error {

@@ -176,3 +176,19 @@ fn write_fails_until_the_marker_has_space() {
     assert!(database.get_connection().table_exists(None, MARKER_TABLE).unwrap());
     fs::remove_file(append_suffix(file.path(), WATERMARK_SUFFIX)).unwrap();
 }
+
+#[test]
+fn crashed_and_closed_databases_can_be_read_without_a_write() {
+    let mut fixture = Fixture::new(Access::Exclusive);
+    fixture.update_item(1).unwrap();
+    fixture.copy_files(&ALL_SUFFIXES);
+    drop(fixture.database);
+    for path in [&fixture.copy_path, &fixture.path] {
+        let mut database = Database::open_read_only(path).unwrap();
+        let query = "SELECT sum(version) FROM items";
+        assert_eq!(database.get_connection().query_one(query, [], |row| row.get(0)), Ok(1));
+        assert!(database.begin_transaction().is_err());
+        assert!(matches!(Database::open(path, Access::Exclusive), Err(Error::InUse)));
+    }
+    assert!(!append_suffix(&fixture.path, LOG_SUFFIX).exists());
+}

@@ -9,8 +9,11 @@ damaged nonce or key can make a valid part of the peer look invalid.
 **Cause** Neither SQLite nor the JSON record has a checksum, and `get_commitment_signature` does not verify. `ChannelSigner::recover` stops
 at the first record that it cannot parse.
 
-**Fix** **Open.** Verify the signature before returning it, and store a checksum with each record. Keep a damaged channel listed, and fail
-only its own calls with a storage error.
+**Fix** A signature is verified before it is returned. A record that does not parse stays listed, fails only its own channel's calls, and
+can be removed. A damaged nonce that still parses is not detected.
 
-**Tests** The scenarios `damaged_channel_record_returns_invalid_signature` and `damaged_channel_record_blocks_other_channels` are expected
-to fail.
+**Rejected** A digest of the closed file would refuse all channels for one bit.
+
+**Cost** One verification per force close.
+
+**Tests** `test_damaged_channel_record_returns_invalid_signature`, `test_damaged_channel_record_blocks_other_channels`

@@ -8,6 +8,6 @@
 **Cause** The service removes the report before the call, so that a loss during the call stays reported. It does not put it back after an
 error or a cancellation, and the watcher reports each loss once.
 
-**Fix** **Open.** Read the report's index before the call, and remove the report after a success if the index is unchanged.
+**Fix** A successful call removes the report if that preceded the call.
 
-**Tests** The scenario `failed_reestablish_hides_lost_nonce` is expected to fail.
+**Test** `test_failed_reestablish_hides_lost_nonce`

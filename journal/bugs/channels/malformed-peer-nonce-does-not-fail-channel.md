@@ -9,7 +9,8 @@ beignet adapter reconnects without end.
 **Cause** `classify_error` recognizes only the reason `invalid_counterparty_partial_signature`, and the API rejects the nonce without a
 reason.
 
-**Fix** **Open.** Parse the nonce in `ChannelSigner`, and return `InvalidSignature` if a request with a `counterparty_signature` has an
-invalid one.
+**Fix** `ChannelSigner` parses the nonce of a request with a `counterparty_signature`, and returns `InvalidSignature` for an invalid one.
 
-**Tests** The scenario `malformed_peer_nonce_does_not_fail_channel` is expected to fail.
+**Cost** Two point decompressions per commitment.
+
+**Test** `test_malformed_peer_nonce_does_not_fail_channel`

@@ -7,7 +7,8 @@ I/O error" or "unable to open database file". A full disk does not have this eff
 
 **Cause** `Database::open` opens the file for writing, takes the write lock and creates the log. It tolerates only `DiskFull`.
 
-**Fix** **Open.** Fall back to reading the file and its log without writing, and fail the calls that write. An offline command that prints
-a signature would serve too.
+**Fix** Such a database is verified and opened read-only, and the calls that write fail.
 
-**Tests** The scenario `unwritable_volume_blocks_force_close` is expected to fail.
+**Cost** That signer needs a restart to write.
+
+**Tests** `crashed_and_closed_databases_can_be_read_without_a_write`, `test_unwritable_volume_blocks_force_close`

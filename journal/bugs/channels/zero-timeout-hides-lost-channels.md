@@ -8,7 +8,6 @@ got an empty list in three polls. The report is delayed until a poll wins a race
 **Cause** `take_lost_channels` returns only what a wait's task has moved there, and a zero timeout cancels that task before the I/O thread
 runs it. `NonceWatcher` had the same bug.
 
-**Fix** **Open.** Give `ChannelSigner` a call that takes the known losses without waiting, and run it on the caller's thread, as
-`Watcher::take_result` does.
+**Fix** The caller's thread takes the known losses, with the Rust crate's new `take_lost_channels`.
 
-**Tests** The scenario `zero_timeout_hides_lost_channels` is expected to fail.
+**Test** `test_zero_timeout_hides_lost_channels`

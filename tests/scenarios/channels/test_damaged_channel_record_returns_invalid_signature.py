@@ -5,13 +5,12 @@ One bit of the stored signature changes in the closed database. `--control` leav
 
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import is_valid_signature, open_channel, recover_signer
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 
 
-@known_issue
 def test_damaged_channel_record_returns_invalid_signature():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         with recover_signer(cluster) as signer:

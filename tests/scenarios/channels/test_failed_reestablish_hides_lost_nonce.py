@@ -8,7 +8,7 @@ import contextlib
 
 import grpc
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_service import ChannelService, encode_funding
 from support.cluster import create_two_signer_cluster
 from support.processes import restart_and_wait
@@ -22,7 +22,6 @@ def has_lost_channel(service, timeout_s):
     return False
 
 
-@known_issue
 def test_failed_reestablish_hides_lost_nonce():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         service = ChannelService(cluster, "--retry-timeout-s", 1)

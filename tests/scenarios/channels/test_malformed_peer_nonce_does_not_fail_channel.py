@@ -8,12 +8,11 @@ from dataclasses import replace
 
 import nestsig
 from support import musig
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channel_node import build_request, open_channel, recover_signer, try_call
 from support.cluster import create_two_signer_cluster
 
 
-@known_issue
 def test_malformed_peer_nonce_does_not_fail_channel():
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         signer = recover_signer(cluster)

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import is_valid_signature, open_channel
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -21,7 +21,6 @@ from support.python_client import create_client
 INODE_COUNT = 16
 
 
-@known_issue
 @pytest.mark.parametrize("fault", ["inodes", "read_only"])
 def test_unwritable_volume_blocks_force_close(fault):
     with create_two_signer_cluster("--allow-counterparty") as cluster:

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import nestsig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channel_node import open_channel
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
@@ -18,7 +18,6 @@ from support.python_client import create_client
 NODE_COUNT, POLL_COUNT = 20, 3
 
 
-@known_issue
 def test_zero_timeout_hides_lost_channels():
     with (
         create_two_signer_cluster("--allow-counterparty") as cluster,

@@ -189,10 +189,13 @@ class AsyncChannelSigner:
 
         Cancelling the call loses no result.
         """
-        while not (channels := self._channels.take_lost_channels()):
+        while not (channels := self._take_lost_channels()):
             with prepare_wait(self._channels.start_wait) as starter:
                 await self._runner.run_task(starter)
         return channels
+
+    def _take_lost_channels(self) -> list[int]:
+        return list(parse_result(self._channels.take_lost_channels()))
 
     async def _submit_call(self, method: str, **fields: object) -> Json:
         call = json.dumps({"method": method, **fields})
@@ -248,7 +251,7 @@ class ChannelSigner:
     def wait_for_lost_nonces(self, *, timeout_s: float | None = None) -> list[int]:
         """Return the channels whose announced nonces are lost, or none after `timeout_s`."""
         native, started_at = self._signer._channels, time.monotonic()
-        while not (channels := native.take_lost_channels()):
+        while not (channels := self._signer._take_lost_channels()):
             remaining_s = None if timeout_s is None else timeout_s - (time.monotonic() - started_at)
             with prepare_wait(native.start_wait) as starter:
                 if (completion := starter(None).take_result(remaining_s)) is None:
