@@ -11,6 +11,11 @@ use crate::record::{Garbage, Nonce, Purpose};
 use crate::service::NonceHealth;
 use crate::{FundingId, Result};
 
+/// The consecutive queries after which a nonce gets a successor. An overloaded tree gives the same
+/// answers now and then, but a holder may also never return.
+const MAX_SILENT_COUNT: u8 = 3;
+const MAX_UNKNOWN_COUNT: u8 = 10;
+
 /// A nonce that the peer may have received.
 struct Announcement {
     funding: FundingId,
@@ -39,16 +44,14 @@ impl Channel {
             }
         }
         let mut retries = context.service.start_retries();
-        let mut is_last_round = false;
         while !announcements.is_empty() {
             let queries =
                 announcements.iter().map(|entry| context.service.query_nonce(&entry.nonce_id));
             let results = join_all(queries).await;
-            let (mut last_error, mut has_unknown_state) = (None, false);
+            let mut last_error = None;
             for (entry, result) in std::mem::take(&mut announcements).into_iter().zip(results) {
-                has_unknown_state |= matches!(result, Ok(NonceHealth::Unknown));
                 let error = match result {
-                    Ok(health) if self.apply_health(&entry, health, is_last_round).await? => {
+                    Ok(health) if self.apply_health(&entry, health).await? => {
                         continue;
                     }
                     Ok(_) => {
@@ -60,33 +63,29 @@ impl Channel {
                 last_error = Some(error);
                 announcements.push(entry);
             }
-            if let Some(error) = last_error
-                && let Err(error) = retries.wait_after(error.into()).await
-            {
-                if is_last_round || !has_unknown_state {
-                    return Err(error);
-                }
-                is_last_round = true;
+            if let Some(error) = last_error {
+                retries.wait_after(error.into()).await?;
             }
         }
         Ok(())
     }
 
-    /// Returns whether `entry` needs no further query. A state can stay unknown although the tree
-    /// signs, so the last round replaces such a nonce too.
-    async fn apply_health(
-        &mut self,
-        entry: &Announcement,
-        health: NonceHealth,
-        is_last_round: bool,
-    ) -> Result<bool> {
+    /// Returns whether `entry` needs no further query.
+    async fn apply_health(&mut self, entry: &Announcement, health: NonceHealth) -> Result<bool> {
+        let Some(nonce) = self.record.get_funding(entry.funding)?.find_nonce(entry.purpose) else {
+            return Ok(true);
+        };
+        let is_known = !matches!(health, NonceHealth::Silent | NonceHealth::Unknown);
+        nonce.unknown_count = if is_known { 0 } else { nonce.unknown_count.saturating_add(1) };
+        let unknown_count = nonce.unknown_count;
         match health {
             NonceHealth::Live => {}
             NonceHealth::Ended => self.record.replace_nonce(entry.funding, entry.purpose, true)?,
             // A splice's input cannot announce another nonce.
             NonceHealth::Cordoned if entry.purpose == Purpose::Spend => {}
             NonceHealth::Cordoned => drop(self.move_nonce(entry).await?),
-            NonceHealth::Unknown if !is_last_round => return Ok(false),
+            NonceHealth::Silent if unknown_count < MAX_SILENT_COUNT => return Ok(false),
+            NonceHealth::Unknown if unknown_count < MAX_UNKNOWN_COUNT => return Ok(false),
             NonceHealth::Silent | NonceHealth::Unknown => return self.move_nonce(entry).await,
         }
         Ok(true)
@@ -103,15 +102,15 @@ impl Channel {
         let Ok(value) = service.reserve_nonce(&successor_id, key_index).await else {
             return Ok(false);
         };
-        let is_released =
-            match tokio::join!(service.query_nonce(nonce_id), service.query_nonce(&successor_id)) {
-                (Ok(NonceHealth::Cordoned), Ok(NonceHealth::Live)) => true,
-                (Ok(NonceHealth::Live | NonceHealth::Cordoned), _) => return Ok(true),
-                (health, Ok(NonceHealth::Live | NonceHealth::Cordoned)) => {
-                    matches!(health, Ok(NonceHealth::Ended))
-                }
-                _ => return Ok(false),
-            };
+        let successor_health = service.query_nonce(&successor_id).await;
+        let is_released = match (service.query_nonce(nonce_id).await, successor_health) {
+            (Ok(NonceHealth::Cordoned), Ok(NonceHealth::Live)) => true,
+            (Ok(NonceHealth::Live | NonceHealth::Cordoned), _) => return Ok(true),
+            (Ok(health), Ok(NonceHealth::Live | NonceHealth::Cordoned)) => {
+                matches!(health, NonceHealth::Ended)
+            }
+            _ => return Ok(false),
+        };
         self.record.garbage.pop();
         self.record.replace_nonce(*funding, *purpose, is_released)?;
         let successor = Nonce::new(*purpose, successor_id, Some(value));

@@ -18,7 +18,7 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A coordinator answers `unknown` to a query that it cannot finish in time, so a reconnection of
 /// all channels waits here instead.
-const MAX_CONCURRENT_QUERY_COUNT: usize = 512;
+const MAX_CONCURRENT_QUERY_COUNT: usize = 256;
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(30);
 /// How a coordinator's `invalid_request` ends for the erasure of a session that has failed.
 const NO_RESULT_MESSAGE: &str = "failed, so it has no result to erase";

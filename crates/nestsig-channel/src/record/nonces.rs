@@ -34,11 +34,22 @@ pub(crate) struct Nonce {
     /// Whether this process has generated `id`, and not sent it yet.
     #[serde(skip)]
     pub(crate) is_new: bool,
+    /// The consecutive queries of this process that have not found its state.
+    #[serde(skip)]
+    pub(crate) unknown_count: u8,
 }
 
 impl Nonce {
     pub(crate) fn new(purpose: Purpose, id: String, value: Option<PublicNonce>) -> Self {
-        Self { purpose, id, value, is_replaced: false, splice: None, is_new: value.is_none() }
+        Self {
+            purpose,
+            id,
+            value,
+            is_replaced: false,
+            splice: None,
+            is_new: value.is_none(),
+            unknown_count: 0,
+        }
     }
 }
 
