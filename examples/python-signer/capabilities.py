@@ -5,8 +5,8 @@ import time
 ANNOUNCEMENT_REQUEST_KEY = bytes.fromhex(
     "0250929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0"
 )
-# Repeat and lists.
-CAPABILITIES = (1 | 1 << 39).to_bytes(8)
+# Repeat, binding and lists.
+CAPABILITIES = (1 | 1 << 37 | 1 << 39).to_bytes(8)
 MAX_REPLIES = 4096
 
 

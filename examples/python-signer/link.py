@@ -14,7 +14,7 @@ from coincurve import PrivateKey
 from capabilities import ANNOUNCEMENT_REQUEST_KEY, CAPABILITIES, ReleasedReplies
 from protocol import SecretNonce, aggregate_path, sign_message
 from report import Reason, seal_report
-from reservations import Reservations
+from reservations import Reservation, Reservations
 from wire import (
     MAX_LABEL_BYTES,
     MAX_PAGE_ENTRIES,
@@ -79,6 +79,7 @@ class Link:
         self.queued_replies: deque[Callable[[], bytes]] = deque()
         self.due_count = 0
         self.has_hello = False
+        self.has_announced = False
         # Completes when another link has queued a record on this one.
         self.wakeup: asyncio.Future[None] = asyncio.Future()
 
@@ -117,6 +118,7 @@ class Link:
                     raise ValueError("no enrollment is directly under a key in the hello")
                 self.has_hello = True
                 if ANNOUNCEMENT_REQUEST_KEY in parent_keys:
+                    self.has_announced = True
                     yield ChildRecord.ANNOUNCEMENT.encode_fields(
                         CAPABILITIES, self.signer.replica_id
                     )
@@ -207,10 +209,12 @@ class Link:
     def handle_sign(self, request: SignRequest) -> None:
         header, counterparty = request.header, request.selector.counterparty
         is_reserved = request.nonce_id in self.reserved
-        # The nonce leaves the table before any check, so no outcome lets it be used again.
-        nonce = self.remove_nonce(request.nonce_id)
+        # A parent without the Announcement expects a Sign to consume a reserved nonce too.
+        is_binding = is_reserved and self.has_announced
+        # Any other nonce leaves the table before any check, so no outcome lets it be used again.
+        nonce = None if is_binding else self.remove_nonce(request.nonce_id)
         enrollment = self.find_enrollment(header.tree_key)
-        if nonce is None:
+        if nonce is None and not is_binding:
             self.queue_failure(header, Reason.NONCE_LOST)
         elif (
             enrollment is None
@@ -218,15 +222,44 @@ class Link:
             or (is_reserved and not counterparty)
         ):
             self.queue_failure(header, Reason.REFUSED)
+        elif nonce is None:
+            self.bind_nonce(request, enrollment)
         else:
-            self.queued_replies.append(lambda: self.compute_signature(request, nonce, enrollment))
+            self.queued_replies.append(
+                lambda: self.encode_reply(
+                    header, self.compute_signature(request, nonce, enrollment)
+                )
+            )
+
+    def bind_nonce(self, request: SignRequest, enrollment: Enrollment) -> None:
+        """Queues the reply to a Sign with a reserved nonce, unless that has another binding."""
+        reservation = self.reserved.get_reservation(request.nonce_id)
+        binding = request.header.tree_key, request.selector, request.message, request.nonce_path
+        reservation.binding = reservation.binding or binding
+        if reservation.binding == binding:
+            self.queued_replies.append(lambda: self.sign_once(request, reservation, enrollment))
+        else:
+            self.queue_failure(request.header, Reason.CONFLICT)
+
+    def sign_once(
+        self, request: SignRequest, reservation: Reservation, enrollment: Enrollment
+    ) -> bytes:
+        """Answers from the kept partial signature, which only the first call computes."""
+        if request.nonce_id not in self.reserved:
+            return self.encode_failure(request.header, Reason.NONCE_LOST)
+        nonce, reservation.secret = reservation.secret, None
+        if nonce is not None:
+            reservation.signature = self.compute_signature(request, nonce, enrollment)
+        if reservation.signature is None:
+            self.reserved.remove_nonce(request.nonce_id)
+        return self.encode_reply(request.header, reservation.signature)
 
     def compute_signature(
         self, request: SignRequest, nonce: SecretNonce, enrollment: Enrollment
-    ) -> bytes:
-        header = request.header
+    ) -> bytes | None:
+        """Returns None if the nonce path or the selector is invalid."""
         try:
-            signature = sign_message(
+            return sign_message(
                 self.signer.secret_key,
                 nonce,
                 enrollment.levels,
@@ -235,6 +268,10 @@ class Link:
                 request.nonce_path,
             )
         except ValueError:
+            return None
+
+    def encode_reply(self, header: Header, signature: bytes | None) -> bytes:
+        if signature is None:
             return self.encode_failure(header, Reason.INVALID_CONTEXT)
         record = ChildRecord.PARTIAL_SIGNATURE.encode_fields(header.request_id, signature)
         self.replies.keep_reply(header.request_id, header.timeout_us, record)

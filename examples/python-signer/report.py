@@ -19,6 +19,7 @@ class Reason(enum.IntEnum):
     NONCE_LOST = 5
     INVALID_CONTEXT = 6
     QUOTA_EXCEEDED = 7
+    CONFLICT = 11
 
 
 def seal_report(audit_key: bytes | None, attempt_id: bytes, reason: Reason) -> bytes:

@@ -1,8 +1,9 @@
 """The reserved nonces of one parent. Only the cost of listing grows with their number."""
 
 from collections import OrderedDict
+from dataclasses import dataclass
 
-from protocol import SecretNonce
+from protocol import SecretNonce, Selector
 
 MAX_CANCELLATIONS = 131_072
 RESERVATION_MARKER = b"rs"
@@ -15,11 +16,21 @@ def get_family(attempt_id: bytes) -> bytes:
     return RESERVATION_MARKER + bytes(2) + attempt_id[4:12] + bytes(4)
 
 
+@dataclass
+class Reservation:
+    """A reserved nonce. Once it has signed, only the partial signature remains."""
+
+    secret: SecretNonce | None
+    # The tree key, selector, message and nonce path of its first Sign.
+    binding: tuple[bytes, Selector, bytes, bytes] | None = None
+    signature: bytes | None = None
+
+
 class Reservations:
     """Finds a reservation by its nonce ID or its attempt ID, and remembers recent Cancels."""
 
     def __init__(self) -> None:
-        self._nonces: dict[bytes, tuple[SecretNonce, bytes]] = {}
+        self._nonces: dict[bytes, tuple[Reservation, bytes]] = {}
         # Each value maps a nonce ID to its attempt ID.
         self._families: dict[bytes, dict[bytes, bytes]] = {}
         # The attempt ID and the label of each nonce ID that has one.
@@ -38,17 +49,22 @@ class Reservations:
         if label is not None:
             self._labels[nonce_id] = attempt_id, label
         family = get_family(attempt_id)
-        self._nonces[nonce_id] = secret, family
+        self._nonces[nonce_id] = Reservation(secret), family
         self._families.setdefault(family, {})[nonce_id] = attempt_id
+
+    def get_reservation(self, nonce_id: bytes) -> Reservation:
+        return self._nonces[nonce_id][0]
 
     def remove_nonce(self, nonce_id: bytes) -> SecretNonce | None:
         if nonce_id not in self._nonces:
             return None
-        secret, family = self._nonces.pop(nonce_id)
+        reservation, family = self._nonces.pop(nonce_id)
         self._labels.pop(nonce_id, None)
         del self._families[family][nonce_id]
         if not self._families[family]:
             del self._families[family]
+        # A queued Sign may still refer to `reservation`, and must not find the secret too.
+        secret, reservation.secret = reservation.secret, None
         return secret
 
     def cancel_attempt(self, attempt_id: bytes) -> None:

@@ -157,6 +157,7 @@ async fn checks_find_planted_defects() {
             "query of a pooled nonce",
         ),
         ("if any(part)", "if True", "sum contains infinity"),
+        ("reservation.binding == binding", "True", "only for an identical request"),
         (" or GENERATOR", " or own_key", "negates the tree's nonce"),
         ("return attempt_id in self._cancellations", "return False", "cancelled attempt"),
         ("is_family or member_id == attempt_id", "True", "another attempt"),
