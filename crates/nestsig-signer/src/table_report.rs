@@ -11,7 +11,7 @@ pub(crate) const TABLE_QUERY: &str = "describe-table";
 pub(crate) struct TableReport {
     pub(crate) index: u8,
     pub(crate) peer_addresses: [String; 2],
-    /// The pin of its first witness.
+    /// The pin of its table's witness.
     pub(crate) witness_pin: HexBytes<32>,
     pub(crate) is_joined: bool,
     pub(crate) has_witness: bool,
@@ -56,11 +56,11 @@ impl TableReport {
         obstacles.into_iter().find_map(|(is_present, text)| is_present.then_some(text))
     }
 
-    /// A peer that counts one responsive replica may mean this one, unless this one is cut off.
+    /// Both ends count a link, so the peers' counts exceed this replica's by 2 if they reach each other.
     fn are_peers_connected(&self, first: &Self, second: &Self) -> bool {
+        let own_count = if self.has_witness { self.responsive_peer_count } else { 0 };
         let counts = [first, second].map(|peer| peer.responsive_peer_count);
-        let is_cut_off = !self.has_witness || self.responsive_peer_count == 0;
-        !counts.contains(&0) && (is_cut_off || counts.contains(&2))
+        !counts.contains(&0) && counts[0] + counts[1] >= own_count + 2
     }
 }
 
@@ -127,6 +127,7 @@ mod tests {
         assert_eq!(describe_counts([0, 1, 1]), "");
         assert_eq!(describe_counts([1, 1, 2]), "");
         assert_eq!(describe_counts([2, 1, 1]), "b:1 and c:1 do not reach each other");
+        assert_eq!(describe_counts([2, 2, 1]), "b:1 and c:1 do not reach each other");
         assert_eq!(describe_counts([1, 1, 0]), "b:1 and c:1 do not reach each other");
     }
 }

@@ -7,7 +7,7 @@ the first. With `--control` the backup is that of the replica that is down.
 
 import time
 
-from support.assertions import IS_CONTROL, known_issue
+from support.assertions import IS_CONTROL
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.processes import restart_with_log
@@ -15,7 +15,6 @@ from support.signer_replicas import restore_copy
 from support.tables import TABLE_OPTIONS, Reservations, wait_for_members
 
 
-@known_issue
 def test_backup_of_sibling_displaces_running_replica() -> None:
     with create_two_signer_cluster(*TABLE_OPTIONS) as cluster:
         replicas = cluster.find_processes("signer", "a")

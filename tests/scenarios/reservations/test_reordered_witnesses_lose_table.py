@@ -9,7 +9,7 @@ likewise.
 
 import time
 
-from support.assertions import IS_CONTROL, known_issue, require
+from support.assertions import IS_CONTROL, require
 from support.cluster import create_two_signer_cluster
 from support.processes import get_process, restart_with_log, stop_process
 from support.signer_replicas import (
@@ -22,7 +22,6 @@ from support.signer_replicas import (
 from support.tables import TABLE_OPTIONS, Reservations, wait_for_members, wait_until_ready
 
 
-@known_issue
 def test_reordered_witnesses_lose_table() -> None:
     with create_two_signer_cluster(*TABLE_OPTIONS) as cluster:
         signers = cluster.find_processes("signer")

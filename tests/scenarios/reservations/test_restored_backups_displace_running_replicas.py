@@ -8,14 +8,13 @@ copy starts.
 
 import time
 
-from support.assertions import IS_CONTROL, known_issue
+from support.assertions import IS_CONTROL
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY
 from support.signer_replicas import restore_copy
 from support.tables import TABLE_OPTIONS, Reservations, wait_for_members
 
 
-@known_issue
 def test_restored_backups_displace_running_replicas() -> None:
     with create_two_signer_cluster(*TABLE_OPTIONS) as cluster:
         replicas = cluster.find_processes("signer", "a")

@@ -5,11 +5,14 @@
 
 mod links;
 mod reservations;
+mod status;
+mod witness_change;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use nestsig_signer_core::hash::hash_parts;
 use nestsig_signer_core::table::{
     BindingFailure, BindingTable, EndCause, REPLICA_COUNT, TableOutput,
 };
@@ -18,8 +21,10 @@ use nestsig_wire::machine::{Action, Event, Metric};
 use nestsig_wire::report::Reason;
 
 pub use self::links::is_replica_peer;
-use self::links::{PeerRequest, ReplicaLinks, Status};
+use self::links::{PeerRequest, ReplicaLinks};
 use self::reservations::SharedReservations;
+use self::status::Status;
+use self::witness_change::count_set_flags;
 use super::Signer;
 use super::signing::SigningTask;
 
@@ -40,7 +45,7 @@ pub struct ReplicationSettings {
     pub index: u8,
     /// Of the other two, in the order of their indexes.
     pub peer_addresses: [Arc<str>; 2],
-    /// The Unix time, by which this process outranks earlier ones. A wrong one costs no safety.
+    /// The Unix time, which identifies this process, and by which it outranks earlier ones. A wrong one costs no safety.
     pub start_time: Duration,
 }
 
@@ -51,6 +56,8 @@ pub struct TableStatus {
     pub is_joined: bool,
     /// Whether the table's witness acknowledges its changes.
     pub has_witness: bool,
+    /// Whether the table's witness is no longer the first.
+    pub has_former_witness: bool,
     /// The peers that have the same table and their witnesses, and answer.
     pub responsive_peer_count: usize,
     /// The reservations in the table.
@@ -66,6 +73,11 @@ impl TableStatus {
             (!self.has_witness, "serves ordinary sessions; its first witness does not answer"),
             (!self.is_joined, "serves ordinary sessions; has not joined the other replicas' table"),
             (self.responsive_peer_count == 0, "serves ordinary sessions; no other replica answers"),
+            (
+                self.has_former_witness,
+                "serves all sessions; its table moves to its first witness once that answers, and both other replicas are \
+                 uncordoned members",
+            ),
         ];
         failures.into_iter().find_map(|(has_failed, text)| has_failed.then_some(text))
     }
@@ -82,6 +94,8 @@ pub(super) struct Replication {
     responsive_peers: [bool; REPLICA_COUNT],
     /// Since when it cannot share a reservation.
     unavailable_at: Option<Instant>,
+    /// Since when it has told its peers that it intends to rejoin through another witness.
+    witness_change_announced_at: Option<Instant>,
     /// No member starts before this time.
     start_at: Option<Instant>,
     start_interval: Duration,
@@ -98,8 +112,10 @@ impl Replication {
     /// If the index exceeds 2.
     pub(super) fn new(name: Arc<str>, key: SigningKey, settings: ReplicationSettings) -> Self {
         let ReplicationSettings { index, peer_addresses, start_time } = settings;
-        let mut links = ReplicaLinks::new(name);
-        links.set_addresses(index, peer_addresses);
+        let digest =
+            hash_parts("nestsig/replica-process-id", &[&start_time.as_nanos().to_be_bytes()]);
+        let mut links = ReplicaLinks::new(name, index, std::array::from_fn(|index| digest[index]));
+        links.set_addresses(peer_addresses);
         Self {
             index,
             table: BindingTable::new(key, index, start_time.as_millis() as u64)
@@ -110,6 +126,7 @@ impl Replication {
             has_witness: false,
             responsive_peers: [false; _],
             unavailable_at: None,
+            witness_change_announced_at: None,
             start_at: None,
             start_interval: MIN_START_INTERVAL,
             checkpoint_at: None,
@@ -152,9 +169,7 @@ impl Replication {
                 }
             }
             Event::OutboundOpened { peer } if is_replica_peer(peer) => {
-                if let Some(index) = self.links.set_connected(peer, true) {
-                    self.table.restart_transfer(index);
-                }
+                self.links.set_connected(peer, true)
             }
             Event::OutboundClosed { peer } if is_replica_peer(peer) => {
                 self.links.set_connected(peer, false);
@@ -186,17 +201,20 @@ impl Signer {
     /// Replaces [`ReplicationSettings::peer_addresses`], if the signer is replicated.
     pub fn set_peer_addresses(&mut self, addresses: [Arc<str>; 2]) {
         if let Some(replication) = &mut self.replication {
-            replication.links.set_addresses(replication.index, addresses);
+            replication.links.set_addresses(addresses);
         }
     }
 
     /// Returns the state of the table, if the signer is replicated.
     pub fn get_table_status(&self) -> Option<TableStatus> {
         let replication = self.replication.as_ref()?;
+        let first_id = self.witnesses.get_first_chain().map(|chain| chain.incarnation().id());
+        let incarnation_id = replication.table.get_incarnation_id();
         Some(TableStatus {
+            has_former_witness: incarnation_id.is_some() && incarnation_id != first_id,
             is_joined: replication.is_joined,
             has_witness: replication.has_witness,
-            responsive_peer_count: replication.responsive_peers.iter().filter(|x| **x).count(),
+            responsive_peer_count: count_set_flags(replication.responsive_peers),
             entry_count: replication.table.get_counts().entry_count,
             local_reservation_count: self.parents.count_local_reservations(),
         })
@@ -232,6 +250,7 @@ impl Signer {
     /// Starts a member if there is none, and passes the due checkpoints to its witness.
     pub(super) fn create_checkpoints(&mut self, now: Instant) {
         self.take_table_outputs(now);
+        self.change_table_witness(now);
         let Some(replication) = &mut self.replication else { return };
         if replication.table.get_incarnation_id().is_none()
             && replication.start_at <= Some(now)
@@ -330,7 +349,15 @@ impl Signer {
         replication.has_witness =
             incarnation_id.is_some_and(|id| self.witnesses.can_extend(now, id));
         let status = replication.create_status();
-        replication.links.set_own_status(status.filter(|_| replication.has_witness));
+        for index in replication.links.update_recipients() {
+            replication.table.restart_transfer(index);
+        }
+        replication.links.publish_status(
+            now,
+            status.filter(|_| replication.has_witness),
+            replication.witness_change_announced_at.is_some(),
+            self.is_cordoned || self.is_shutting_down,
+        );
         replication.responsive_peers =
             status.map_or([false; _], |own| replication.links.find_responsive_peers(now, &own));
         self.parents.set_responsive_peers(now, replication.responsive_peers);
