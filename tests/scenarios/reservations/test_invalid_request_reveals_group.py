@@ -13,7 +13,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from support import musig
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.child_proxy import ANNOUNCEMENT, HELLO, split_child_records
 from support.concurrency import wait_until
 from support.config import get_listen_address
@@ -72,7 +72,6 @@ def probe_child(cluster, name):
     return None
 
 
-@known_issue
 def test_invalid_request_reveals_group() -> None:
     with create_table_cluster() as cluster:
         wait_for_members(cluster.find_processes("signer"))

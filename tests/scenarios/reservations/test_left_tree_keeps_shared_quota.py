@@ -10,7 +10,7 @@ import json
 from pathlib import Path
 
 from support.api import count_answers
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import reserve_nonce, reserve_nonces
 from support.cluster import Cluster, write_topology
 from support.concurrency import wait_until
@@ -28,7 +28,6 @@ def leave_tree(replica, tree):
     require(reload_process(replica), "the reload of the enrollments failed")
 
 
-@known_issue
 def test_left_tree_keeps_shared_quota() -> None:
     topology = write_topology(list("abc"), {"g": ["b", "c"]}, {"old": ["a", "g"], "t": ["a", "b"]})
     options = ["--reserved-nonces", QUOTA, *["--local-reservations"] * IS_CONTROL]

@@ -5,7 +5,7 @@
 //!
 //! A reserved nonce takes about 290 bytes at a signer, of which 32 are locked, and about 1 KB at a group with two or
 //! three children. A table of bindings has 2^23 slots per replica, and its entries count against the quota at all
-//! three.
+//! three. A replica does not count those that it copies for a tree or parent without an enrollment.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -57,6 +57,8 @@ pub(super) struct Account {
     pub client_tag: Option<ClientTag>,
     /// Whether the nonce may exceed that limit.
     pub is_exempt: bool,
+    /// Whether the nonce counts against no quota, since its parent can neither use nor release it here.
+    pub is_uncounted: bool,
 }
 
 fn create_reserved_account(
@@ -67,7 +69,14 @@ fn create_reserved_account(
     let tag = get_client_tag(attempt_id).map_or(0, ClientTag::get);
     let (client_tag, is_exempt) =
         (ClientTag::new(tag & !EXEMPTION_FLAG), tag & EXEMPTION_FLAG != 0);
-    Account { parent_index, is_reserved: true, share_index, client_tag, is_exempt }
+    Account {
+        parent_index,
+        is_reserved: true,
+        share_index,
+        client_tag,
+        is_exempt,
+        is_uncounted: false,
+    }
 }
 
 /// Nonce counts, indexed by `is_reserved`.
@@ -152,7 +161,11 @@ impl Quotas {
     ) -> Account {
         let parent_index = self.register_parent(parent_name);
         let share_index = self.register_share(parent_index, tree_key);
-        create_reserved_account(parent_index, Some(share_index), attempt_id)
+        let is_uncounted = !self.shares[share_index as usize].is_enrolled;
+        Account {
+            is_uncounted,
+            ..create_reserved_account(parent_index, Some(share_index), attempt_id)
+        }
     }
 
     fn register_share(&mut self, parent_index: usize, tree_key: &KeyBytes) -> u32 {
@@ -225,6 +238,9 @@ impl Quotas {
 
     /// Counts one nonce. The caller has checked [`get_available`](Self::get_available).
     pub(super) fn acquire(&mut self, account: Account) {
+        if account.is_uncounted {
+            return;
+        }
         let is_guaranteed = self.count_unused_tree_guarantee(account) > Some(0);
         let parent = &mut self.parents[account.parent_index];
         self.total[usize::from(account.is_reserved)] += 1;
@@ -239,6 +255,9 @@ impl Quotas {
     }
 
     pub(super) fn release(&mut self, account: Account) {
+        if account.is_uncounted {
+            return;
+        }
         if let Some(index) = account.share_index {
             self.shares[index as usize].held_count -= 1;
         }
@@ -293,6 +312,7 @@ mod tests {
             share_index: None,
             client_tag: ClientTag::new(client),
             is_exempt: false,
+            is_uncounted: false,
         }
     }
 

@@ -50,8 +50,8 @@ impl<T> Parents<T> {
         }
     }
 
-    /// Stores `value` for `entry_id`, which the peer `issuer_index` or else a predecessor has opened. It counts against
-    /// the quota even if that is full. If its reservation is already cancelled, the entry ends.
+    /// Stores `value` for `entry_id`, which the peer `issuer_index` or else a predecessor has opened. If its tree is
+    /// enrolled, it counts against the quota even if that is full. If its reservation is already cancelled, the entry ends.
     pub(crate) fn insert_shared_nonce(
         &mut self,
         now: Instant,
@@ -103,6 +103,13 @@ impl<T> Parents<T> {
             Some(())
         };
         reset_nonce().is_some()
+    }
+
+    /// Undoes the binding of the reserved nonce of `request` if this group is replicated, as a signer does for a shared
+    /// one. No child may have seen the request. Returns whether it has.
+    pub(crate) fn unbind_replicated_nonce(&mut self, request: &Request) -> bool {
+        let key = request.reservation.filter(|_| self.is_replicated());
+        key.and_then(|key| self.reserved.get_mut(&key)).map(|entry| entry.binding = None).is_some()
     }
 
     /// Removes the nonce of `slot`, whose entry is gone.
