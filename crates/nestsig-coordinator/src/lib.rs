@@ -32,7 +32,7 @@ use nestsig_node::control::batching::Batching;
 pub use nestsig_node::control::batching::DEFAULT_MAX_BATCH_DELAY;
 pub use nestsig_node::control::hedging::HedgingPolicy;
 use nestsig_node::control::margins::compute_tree_timeout;
-use nestsig_node::fanout::{ListQuery, Signed};
+use nestsig_node::fanout::{ListPurpose, ListQuery, Signed};
 use nestsig_records::call::{
     Answer, Call, CallError, Caller, ErrorCode, Origin, Request, ResultLogger, TaskId, TreeStatus,
 };
@@ -85,6 +85,7 @@ const STARTUP_GRACE_PERIOD: Duration = Duration::from_secs(10);
 enum StoreCaller {
     Tasks { requesters: Requesters, added_keys: AddedKeys, write_count: usize, started_at: Instant },
     Reconciler,
+    AbandonedAttempts,
     Driver(Box<dyn FnOnce(StoreResult) + Send>),
 }
 
@@ -561,8 +562,8 @@ impl Coordinator {
                 None => return,
                 Some(ReconcilerCommand::List { range, ref excluded_peers }) => {
                     let deadline = now + PAGE_TIMEOUT;
-                    let query =
-                        ListQuery { deadline, range, omits_open_links: false, excluded_peers };
+                    let purpose = ListPurpose::Reconciliation { excluded_peers };
+                    let query = ListQuery { deadline, range, omits_open_links: false, purpose };
                     dispatcher.rounds.fanout.start_listing(now, query);
                 }
                 Some(ReconcilerCommand::Store(operation)) => {
@@ -593,6 +594,9 @@ impl Coordinator {
                 StoreCaller::Tasks { requesters, added_keys, write_count, started_at: now };
             self.detector.submit_operation(caller, operation, Some(ask_index));
         }
+        if let Some(operation) = self.dispatcher.rounds.abandoned_attempts.pop_operation(now) {
+            self.detector.submit_operation(StoreCaller::AbandonedAttempts, operation, None);
+        }
         if let Some(operation) = self.history.pop_index_write() {
             self.submit_store_operation(operation, drop);
         }
@@ -615,6 +619,10 @@ impl Coordinator {
                 }
                 StoreCaller::Reconciler => {
                     self.reconciler.handle_store_result(now, result);
+                    continue;
+                }
+                StoreCaller::AbandonedAttempts => {
+                    self.dispatcher.rounds.cancel_abandoned_attempts(now, result);
                     continue;
                 }
                 StoreCaller::Driver(respond) => {

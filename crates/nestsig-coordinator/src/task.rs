@@ -15,6 +15,7 @@ use nestsig_wire::{AttemptId, NonceState};
 
 use crate::blame::{Blame, Evidence, Inquiry};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
+use crate::reservation::abandoned_attempts::AbandonedAttempt;
 use crate::reservation::commitment::Commitment;
 use crate::session::attempt::{Attempt, NewAttempt, SessionRequest};
 use crate::session::timeline::Wait;
@@ -180,10 +181,12 @@ pub(crate) enum TreeCommand {
     },
     /// Asks the holders of a reserved nonce for its state by a deadline.
     Query(Arc<Tree>, Arc<ReservationRecord>, Instant),
-    /// Asks all children for a page of their reservations, from an attempt ID on and by a deadline.
-    List(AttemptId, Instant),
+    /// Asks the children of a tree for a page of their reservations, from an attempt ID on and by a deadline.
+    List(Arc<Tree>, AttemptId, Instant),
     /// Tells the signers to discard the nonce that they reserved under an attempt, in a tree or else anywhere.
     Cancel(Option<Arc<Tree>>, AttemptId),
+    /// Like `Cancel`, once the store has shown that the attempt is not recorded.
+    Abandon(AbandonedAttempt),
     /// Cancels every attempt of `owner` to reserve `nonce_id`, recorded or not, in `tree` or else anywhere.
     CancelFamily {
         tree: Option<Arc<Tree>>,

@@ -191,6 +191,13 @@ impl Trees {
         }
     }
 
+    /// Returns whether the tree of `record` is still configured, and has other children than `tree` under the same key.
+    pub(crate) fn has_other_route(&self, record: &ReservationRecord, tree: &Tree) -> bool {
+        self.by_name.get(&record.tree).is_some_and(|recorded| {
+            recorded.key_bytes == tree.key_bytes && recorded.child_names != tree.child_names
+        })
+    }
+
     pub(crate) fn get_tree_by_key(&self, key: &KeyBytes) -> Option<&Arc<Tree>> {
         self.by_name.get(self.names_by_key.get(key)?.first()?)
     }

@@ -23,6 +23,8 @@ pub(crate) const DETAILED_FORMAT_VERSION: u8 = 4;
 pub const DECISION_KEY_PREFIX: u8 = b'd';
 /// Above the longest name, ID and reason.
 const MAX_TEXT_BYTES: usize = 255;
+/// Above 8 names of 64 bytes with their slashes.
+const MAX_PATH_BYTES: usize = 1023;
 const MAX_SEALED_REPORT_BYTES: usize = size_of::<AttemptId>() + REPORT_BYTES;
 
 /// The first byte of the keys of the cancellation log that 21bc6881 has stored. Nothing reads those records.
@@ -225,7 +227,8 @@ impl ReservationRecord {
 /// One child's share of a reservation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReservedPart {
-    /// The index of the issuing replica among the child's addresses.
+    /// The index of the issuing replica among the child's addresses. Bits 4 to 31 may have fingerprints of that
+    /// replica, as `IssuerHint` in `nestsig-node` defines.
     pub replica_index: u32,
     /// The replica's name for the nonce.
     pub nonce_id: NonceId,
@@ -300,7 +303,7 @@ impl Consumption {
     /// Returns the loss at `path`, or at its lowest ancestor whose path fits into a record.
     pub fn from_lost_path(path: &[String]) -> Self {
         let mut texts = (0..=path.len()).rev().map(|depth| path[..depth].join("/"));
-        Self::Lost(texts.find(|text| text.len() <= MAX_TEXT_BYTES).unwrap_or_default().into())
+        Self::Lost(texts.find(|text| text.len() <= MAX_PATH_BYTES).unwrap_or_default().into())
     }
 }
 
@@ -516,7 +519,7 @@ impl Record for ConsumptionRecord {
         let consumption = match reader.read_u8()? {
             0 => Consumption::Released,
             1 => Consumption::Session(read_text(reader, "session ID")?),
-            2 => Consumption::Lost(read_text(reader, "subtree")?),
+            2 => Consumption::Lost(read_limited_text(reader, "subtree", MAX_PATH_BYTES)?),
             _ => return Err(DecodeError::InvalidValue { field: "consumption" }),
         };
         let attempt_id = reader.read_array()?;
@@ -536,6 +539,14 @@ pub fn read_text<T: for<'a> From<&'a str>>(
     reader: &mut Reader,
     field: &'static str,
 ) -> Result<T, DecodeError> {
-    let bytes = reader.read_bytes(field, MAX_TEXT_BYTES)?;
+    read_limited_text(reader, field, MAX_TEXT_BYTES)
+}
+
+fn read_limited_text<T: for<'a> From<&'a str>>(
+    reader: &mut Reader,
+    field: &'static str,
+    max_bytes: usize,
+) -> Result<T, DecodeError> {
+    let bytes = reader.read_bytes(field, max_bytes)?;
     str::from_utf8(&bytes).map(T::from).map_err(|_| DecodeError::InvalidValue { field })
 }

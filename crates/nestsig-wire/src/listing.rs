@@ -18,9 +18,13 @@
 //!   empty Page for all attempt IDs, the parent sends no such List until a Relist.
 //! - Send a Relist when another link of the same parent identity closes, if this link has had a List since your last
 //!   Relist.
+//! - A Page must have every such reservation up to its last attempt ID. To save work, end it early.
+//!
+//! The top two bits of a List's request ID matter only to a group. With the highest, the list is a client's, and a group
+//! that lacks the Page of a responsive replica below sends none. With the next, no node below may omit a reservation.
 //!
 //! nestsig also sends a Relist when it drains or registers at a witness, so that its signers and groups look alike, and
-//! when it has omitted entries because of its limits on pages and waiting Lists. A group sends one when a child does,
+//! when it has omitted entries because of its limit on waiting Lists. A group sends one when a child does,
 //! reconnects or answers late, and when a Fetch rebuilds an entry after an empty Page.
 
 use std::ops::RangeInclusive;
@@ -37,6 +41,11 @@ pub const MAX_LABEL_BYTES: usize = 224;
 pub const MAX_PAGE_ENTRIES: usize = 512;
 /// Every attempt ID.
 pub const FULL_RANGE: RangeInclusive<AttemptId> = [0; _]..=[u8::MAX; _];
+
+/// In the request ID of a `List`: a client awaits the page, which must be complete or absent.
+pub const CLIENT_LIST_FLAG: u64 = 1 << 63;
+/// In the request ID of a `List`: a sibling of the recipient or of an ancestor is not asked, so no node may rely on it.
+pub const EXHAUSTIVE_LIST_FLAG: u64 = 1 << 62;
 
 /// Tells the coordinator which nonce ID a reservation is for. Every other node treats it as opaque.
 pub type Label = Arc<[u8]>;
@@ -94,9 +103,14 @@ impl Page {
         self.entries.retain(|entry| entry.attempt_id <= self.last_id);
         self.entries.sort_by_key(|entry| entry.attempt_id);
         self.entries.dedup_by_key(|entry| entry.attempt_id);
-        if self.entries.len() > MAX_PAGE_ENTRIES {
-            self.entries.truncate(MAX_PAGE_ENTRIES);
-            self.last_id = self.entries[MAX_PAGE_ENTRIES - 1].attempt_id;
+        self.truncate_entries(MAX_PAGE_ENTRIES);
+    }
+
+    /// Ends the page after `max_count` entries, if it has more. `max_count` must be at least 1.
+    pub fn truncate_entries(&mut self, max_count: usize) {
+        if self.entries.len() > max_count {
+            self.entries.truncate(max_count);
+            self.last_id = self.entries[max_count - 1].attempt_id;
         }
     }
 

@@ -11,10 +11,16 @@ another value than its own, without comparing the ID with the record's. The fram
 Two wrong guesses: calls that were still reading the store, or that waited for a paused signer, lost nothing. Neither did reservations that started after the
 snapshot, since an attempt ID also depends on the nonce ID. The loss is certain only if the calls wait for a child that is disconnected.
 
-**Fix** **Open.** It was found after the final checks had started, and no fix was built. By reading, one needs three changes, and the first two alone would only make the scenario pass:
+**Scripts** resumed_coordinator_cancels_reservations, resumed_member_cancels_reservations. The second shows the same loss on a replicated and an embedded store.
 
-1. Attempt numbers must depend on the time too, since a copy repeats the random numbers of its original. Otherwise a signer also gets a second nonce under the recorded attempt ID, which a fetch may return.
-2. A call whose insertion returns another record must not cancel an attempt that this record has.
-3. A failed round must be cancelled only after a linearizable read, since every round that was in progress at the snapshot fails. If that read fails, a reconciliation pass must free the quota. The round's release of the nonces that it has received must wait too.
+**Fix** There are three changes:
 
-**Tests** The scenario resumed_coordinator_cancels_reservations is expected to fail. It loses 10 of 10 reservations, and none after a restart instead.
+1. Attempt numbers depend on the time too, since a copy repeats the random numbers of its original. Otherwise a signer also gets a second nonce under the recorded attempt ID, which a fetch may return.
+2. A call whose insertion returns another record does not cancel an attempt that this record has.
+3. A round that fails without a child's report, or ends while the store is not ready, releases nothing. It is cancelled once a linearizable read has shown that its attempt is not recorded.
+
+**Rejected** Detecting the snapshot, which may leave no evidence. Reading before every cancellation, which would delay each refusal although the original cannot have recorded that round.
+
+**Cost** Such a round keeps its quota for one more store round trip, or until the store is back. At most 8,192 wait, and further ones are cancelled at once. A group that resumes from a snapshot still releases the nonces of its rounds.
+
+**Tests** The scenarios, the tests of `abandoned_attempts.rs`, and `copy_with_the_same_random_state_draws_another_attempt`.

@@ -30,6 +30,10 @@ pub struct ClusterSpec {
     pub replica_counts: BTreeMap<String, usize>,
     /// The signers whose three replicas share a table of bindings.
     pub table_signers: BTreeSet<String>,
+    /// The first witness of replica `i` of those signers is replica `i` plus this offset, modulo 3.
+    pub first_witness_offset: usize,
+    /// The replica of those signers that has wrong addresses for its peers.
+    pub isolated_replica: Option<usize>,
     /// The groups that, with all nodes below them, seal findings to an auditor of their own.
     pub self_audited_groups: BTreeSet<String>,
     /// The signers that ask an external approver.
@@ -57,6 +61,8 @@ impl ClusterSpec {
             topology: text.parse().expect("the topology is valid"),
             replica_counts: BTreeMap::new(),
             table_signers: BTreeSet::new(),
+            first_witness_offset: 0,
+            isolated_replica: None,
             self_audited_groups: BTreeSet::new(),
             approver_signers: BTreeSet::new(),
             approver_delays: BTreeMap::new(),
@@ -216,8 +222,9 @@ impl Cluster {
     pub(crate) fn create_signer_settings(&self, name: &str, replica: usize) -> SignerSettings {
         let mut witness_addresses = self.list_addresses(WITNESS);
         let replication = self.spec.table_signers.contains(name).then(|| {
-            witness_addresses.rotate_left(replica);
+            witness_addresses.rotate_left((replica + self.spec.first_witness_offset) % 3);
             let peers = [[1, 2], [0, 2], [0, 1]][replica];
+            let peers = if self.spec.isolated_replica == Some(replica) { [3, 4] } else { peers };
             let peer_addresses = peers.map(|peer| format_address(name, peer).into());
             ReplicationSettings { index: replica as u8, peer_addresses, start_time: Duration::ZERO }
         });

@@ -9,7 +9,7 @@ of `u` and ends. A compromised child can block only its own trees (docs/security
 import re
 import subprocess
 
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.channels import reserve_nonces
 from support.child_proxy import PAGE, ProxyLink, insert_test_child, split_child_records
 from support.cluster import Cluster, write_topology
@@ -40,7 +40,6 @@ class ShortPageLink(ProxyLink):
         return record[:9] + self.first_ids.pop(record[1:9]) + bytes(4)
 
 
-@known_issue
 def test_child_page_prolongs_listing_of_other_tree() -> None:
     topology = write_topology(list("abcd"), {}, {"t": ["a", "b"], "u": ["c", "d"]})
     with Cluster(topology, "--allow-counterparty") as cluster:

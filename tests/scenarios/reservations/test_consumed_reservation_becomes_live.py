@@ -11,7 +11,7 @@ import os
 import signal
 
 from support.api import describe_answer, get_error_code
-from support.assertions import check_promise, known_issue
+from support.assertions import check_promise
 from support.channels import complete_session, create_completions
 from support.cluster import create_two_signer_cluster
 from support.coordinators import kill_coordinator_after_claim
@@ -23,7 +23,6 @@ def query_nonce(cluster):
     return describe_answer(answer), answer.get("session_id")
 
 
-@known_issue
 def test_consumed_reservation_becomes_live() -> None:
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [body], [signer] = create_completions(cluster, 1), cluster.find_processes("signer", "b")

@@ -7,7 +7,7 @@ session, and then releases the nonce. With `--control` the crash follows the ses
 """
 
 from support.api import describe_answer
-from support.assertions import check_promise, known_issue
+from support.assertions import check_promise
 from support.channels import complete_session, create_completions
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
@@ -15,7 +15,6 @@ from support.config import get_config_path
 from support.coordinators import kill_coordinator_after_claim
 
 
-@known_issue
 def test_consumed_reservation_becomes_released() -> None:
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         [body], [signer] = create_completions(cluster, 1), cluster.find_processes("signer", "b")

@@ -8,7 +8,7 @@ With `--control` the links stay open.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, reserve_nonces
 from support.cluster import Cluster, write_topology
 from support.tcp_proxy import insert_proxies
@@ -27,7 +27,6 @@ def list_nonce_ids(cluster):
     return None
 
 
-@known_issue
 def test_list_omits_reservations_of_cut_off_group() -> None:
     topology = write_topology(list("abcd"), {"g": ["a", "b"], "h": ["c", "d"]}, {"t": ["g", "h"]})
     with Cluster(topology, "--allow-counterparty", "--group-replicas", 2) as cluster:

@@ -6,13 +6,12 @@ The tree has 4 levels, and names of 64 characters. `--control` uses names of 8 c
 import itertools
 
 from support.api import get_culprit_paths, get_error_code
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import complete_session, create_completion, reserve_nonce
 from support.cluster import Cluster, write_topology
 from support.processes import get_process, restart_and_wait
 
 
-@known_issue
 def test_long_names_shorten_loss_culprit():
     path = [name.ljust(8 if IS_CONTROL else 64, "x") for name in ("region", "desk", "team", "leaf")]
     groups = {name: [child, f"other-{name[:4]}"] for name, child in itertools.pairwise(path)}

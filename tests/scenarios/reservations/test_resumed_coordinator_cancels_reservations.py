@@ -12,7 +12,7 @@ import sys
 import time
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, reserve_nonce
 from support.commands import compile_preload
 from support.concurrency import wait_until
@@ -45,7 +45,6 @@ def reserve_during_snapshot(cluster, coordinator, pid_path: Path, id_prefix: str
         ]
 
 
-@known_issue
 def test_resumed_coordinator_cancels_reservations() -> None:
     with start_cluster("--allow-counterparty") as (cluster, root, stack):
         port, _ = start_server(cluster, stack, root / "primary")

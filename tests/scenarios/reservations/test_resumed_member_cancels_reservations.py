@@ -18,7 +18,7 @@ from pathlib import Path
 import pytest
 
 from support.api import describe_answer, get_error_code, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_states, reserve_nonce
 from support.cluster import create_two_signer_cluster
 from support.commands import compile_preload
@@ -61,7 +61,6 @@ class DiskSnapshot:
             os.close(descriptor)
 
 
-@known_issue
 @pytest.mark.parametrize("member_count", [3, 1])
 def test_resumed_member_cancels_reservations(member_count):
     options = ("--allow-counterparty", "--coordinators", member_count)

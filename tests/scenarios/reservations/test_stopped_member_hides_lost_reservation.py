@@ -6,14 +6,13 @@ a rolling restart. With --control the third member keeps running.
 """
 
 from support.api import describe_answer, send_long_request
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.channels import count_reserved_nonces, create_completions
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import get_process, is_ready, restart_and_wait, stop_process
 
 
-@known_issue
 def test_stopped_member_hides_lost_reservation():
     with create_two_signer_cluster("--allow-counterparty", "--coordinators", 3) as cluster:
         cluster.wait_until_signing("t")

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use nestsig_musig::compute_funding_nonces;
-use nestsig_node::fanout::{ChildNonce, ReplicaSet};
+use nestsig_node::fanout::{ChildNonce, IssuerHint, ReplicaSet};
 use nestsig_records::call::{Caller, Reservation, TaskId};
 use nestsig_records::records::{ReservationRecord, ReservedPart};
 use nestsig_signer_core::hash::hash_parts;
@@ -26,16 +26,19 @@ pub(crate) struct AttemptKey {
     /// The latest [`Caller::reserving_clients`], and the ID of each in a client tag.
     clients: Arc<[Arc<str>]>,
     client_ids: BTreeMap<Arc<str>, u16>,
+    first_drawn_at: Option<Instant>,
 }
 
 impl AttemptKey {
     pub(crate) fn new(audit_key: &AuditSecretKey) -> Self {
         let secret = audit_key.derive_secret("nestsig/reservation-attempt-key");
-        Self { secret, clients: Arc::default(), client_ids: BTreeMap::new() }
+        Self { secret, clients: Arc::default(), client_ids: BTreeMap::new(), first_drawn_at: None }
     }
 
+    /// The result depends on `now` too, since a copy that resumes from a memory snapshot repeats the output of `rng`.
     pub(crate) fn draw_attempt(
         &mut self,
+        now: Instant,
         caller: &Caller,
         nonce_id: &str,
         rng: &mut impl Rng,
@@ -48,11 +51,9 @@ impl AttemptKey {
         let client_id = assigned_id.unwrap_or_else(|| self.hash_client(&caller.name));
         let flag = if self.clients.len() > 1 { 0 } else { EXEMPTION_FLAG };
         let client_tag = ClientTag::new(client_id | flag);
-        create_reservation_attempt(
-            client_tag,
-            &self.hash_nonce_id(&caller.name, nonce_id),
-            rng.random_range(1..=u32::MAX),
-        )
+        let elapsed_ns = (now - *self.first_drawn_at.get_or_insert(now)).as_nanos() as u32;
+        let number = rng.random_range(1..=u32::MAX).wrapping_add(elapsed_ns).max(1);
+        create_reservation_attempt(client_tag, &self.hash_nonce_id(&caller.name, nonce_id), number)
     }
 
     pub(crate) fn derive_family(&self, owner: &str, nonce_id: &str) -> AttemptId {
@@ -158,8 +159,7 @@ pub(crate) fn aggregate_commitments(batch: &[(TaskId, Commitment)]) -> Vec<Optio
 /// Returns the stored form of the reserved `nonces`.
 pub(crate) fn create_parts(replicas: &ReplicaSet, nonces: &[ChildNonce]) -> Vec<ReservedPart> {
     let create_part = |nonce: &ChildNonce| ReservedPart {
-        // The index is only a hint, so any will do for a replica that was removed meanwhile.
-        replica_index: replicas.find_replica_index(nonce).unwrap_or_default() as u32,
+        replica_index: replicas.describe_issuer(nonce).0,
         nonce_id: nonce.id,
         contribution: nonce.contribution,
     };
@@ -175,7 +175,7 @@ pub(crate) fn restore_nonces(
     let nonces = tree.child_ids.iter().zip(&record.parts).map(|(child_id, part)| {
         replicas.restore_reserved_nonce(
             *child_id,
-            part.replica_index as usize,
+            IssuerHint(part.replica_index),
             part.nonce_id,
             part.contribution,
         )
@@ -185,6 +185,8 @@ pub(crate) fn restore_nonces(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use nestsig_wire::reservation_id::get_client_tag;
     use rand::SeedableRng;
     use rand_chacha::ChaCha20Rng;
@@ -202,9 +204,21 @@ mod tests {
                 reserving_clients: names.clone(),
                 ..Caller::default()
             };
-            get_client_tag(&key.draw_attempt(&caller, "n", rng)).unwrap()
+            get_client_tag(&key.draw_attempt(Instant::now(), &caller, "n", rng)).unwrap()
         };
         names.iter().map(draw_tag).collect()
+    }
+
+    #[test]
+    fn copy_with_the_same_random_state_draws_another_attempt() {
+        let started_at = Instant::now();
+        let [original, copy] = [1, 2].map(|delay_ms| {
+            let mut key = AttemptKey::new(&AuditSecretKey::from_bytes(&[1; 32]));
+            let (rng, caller) = (&mut ChaCha20Rng::from_seed([2; 32]), Caller::default());
+            key.draw_attempt(started_at, &caller, "n", rng);
+            key.draw_attempt(started_at + Duration::from_millis(delay_ms), &caller, "n", rng)
+        });
+        assert_ne!(original, copy);
     }
 
     #[test]

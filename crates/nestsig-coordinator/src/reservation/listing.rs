@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use nestsig_node::fanout::{Fanout, ListQuery, MergedPage};
+use nestsig_node::fanout::{Fanout, ListPurpose, ListQuery, MergedPage};
 use nestsig_records::call::{Answer, CallError, ErrorCode, Origin, TaskId};
 use nestsig_records::records::ReservationRecord;
 use nestsig_wire::AttemptId;
@@ -31,6 +31,7 @@ impl PendingPages {
         now: Instant,
         fanout: &mut Fanout<T>,
         id: TaskId,
+        tree: &Tree,
         first_id: AttemptId,
         deadline: Instant,
     ) -> Result<(), CallError> {
@@ -41,7 +42,8 @@ impl PendingPages {
             return Err(CallError::new(ErrorCode::Overloaded, message));
         }
         let range = first_id..=*FULL_RANGE.end();
-        let query = ListQuery { deadline, range, omits_open_links: false, excluded_peers: &[] };
+        let purpose = ListPurpose::Client { child_ids: &tree.child_ids, is_exhaustive: false };
+        let query = ListQuery { deadline, range, omits_open_links: false, purpose };
         self.0.insert(fanout.start_listing(now, query), id);
         Ok(())
     }
@@ -53,13 +55,14 @@ impl PendingPages {
         label_key: Option<&LabelKey>,
     ) -> Option<(TaskId, Event)> {
         let id = self.0.remove(&merged.id)?;
-        let page = label_key.filter(|_| merged.limiting_peer.is_some()).map(|key| ListedPage {
+        let is_complete = merged.limiting_peer.is_some() && !merged.is_incomplete;
+        let page = label_key.filter(|_| is_complete).map(|key| ListedPage {
             nonce_ids: (merged.page.entries.iter())
                 .filter_map(|entry| Some((entry.attempt_id, key.open_label(entry)?)))
                 .collect(),
             next_page_token: merged.page.get_next_range().map(|range| *range.start()),
         });
-        let message = "no child has listed its reservations; repeat the call";
+        let message = "no child of the tree has listed all of its reservations within timeout_ms; repeat the call";
         Some((id, Event::Listed(page.ok_or(CallError::new(ErrorCode::OutcomeUnknown, message)))))
     }
 }
@@ -104,7 +107,8 @@ impl Task for NonceListing {
             }
             (None, _) => {
                 let deadline = now + (self.origin.round_deadline - now) / 2;
-                commands.push(TreeCommand::List(self.page_token, deadline).into());
+                commands
+                    .push(TreeCommand::List(self.tree.clone(), self.page_token, deadline).into());
             }
             (Some(page), Event::Stored(reply)) => {
                 reply.get_error().cloned().map_or(Ok(()), Err)?;

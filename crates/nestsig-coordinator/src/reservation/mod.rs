@@ -6,6 +6,7 @@
 //! A coordinator without its store may be cut off together with one replica of a signer, which then issues a nonce that
 //! its siblings lack. Such a round is therefore cancelled, and repeated once a read has shown that the store is back.
 
+pub(crate) mod abandoned_attempts;
 pub(crate) mod answers;
 pub(crate) mod commitment;
 pub(crate) mod consumption;
@@ -32,6 +33,7 @@ use crate::blame::failed_rounds::FailedRounds;
 use crate::blame::store_delay::StoreDelay;
 use crate::blame::{Blame, Inquiry};
 use crate::durability::store_queue::StoreRequest;
+use crate::reservation::abandoned_attempts::{AbandonedAttempt, may_record_attempt};
 use crate::reservation::answers::{report_conflict, restore_reservation};
 use crate::reservation::commitment::Commitment;
 use crate::reservation::repeat::RepeatedReservation;
@@ -47,7 +49,7 @@ enum State {
     Reading,
     /// It waits for a slot, a round or the next retry.
     Committing,
-    /// It has cancelled a round at this time, and reads until the store is back.
+    /// It has abandoned a round at this time, and reads until the store is back.
     AwaitingStore(Instant),
     /// It writes past the call's deadline, because only the store's answer tells whether the
     /// signers must keep the nonce or discard it.
@@ -102,8 +104,10 @@ impl Task for Reserving {
                     if insertion.is_stored(&reply) {
                         return Ok(Some(Answer::Reservation(reservation)));
                     }
-                    let tree = Some(self.tree.clone());
-                    commands.push(TreeCommand::Cancel(tree, attempt_id).into());
+                    if !may_record_attempt(reply.get_value(), &attempt_id) {
+                        let tree = Some(self.tree.clone());
+                        commands.push(TreeCommand::Cancel(tree, attempt_id).into());
+                    }
                     return self.match_record(&reply.decode_write()?, commands);
                 }
             }
@@ -127,9 +131,12 @@ impl Task for Reserving {
                     self.record_commitment(commitment, reservation, commands)
                 }
                 (commitment, reservation) => {
-                    commands.push(
-                        TreeCommand::Cancel(Some(commitment.tree), commitment.attempt_id).into(),
-                    );
+                    let attempt = AbandonedAttempt {
+                        attempt_id: commitment.attempt_id,
+                        nonce_id: self.nonce_id.clone(),
+                        child_ids: commitment.tree.child_ids.clone(),
+                    };
+                    commands.push(TreeCommand::Abandon(attempt).into());
                     match reservation {
                         Some(_) => self.await_store(now, commands),
                         None => self.retry_round(now, true, commands),

@@ -308,7 +308,7 @@ mod tests {
     fn create_page(last_id: AttemptId, entry_count: usize) -> MergedPage {
         let entry = PageEntry { attempt_id: ATTEMPT_ID, label: Default::default() };
         let page = Page { last_id, entries: vec![entry; entry_count] };
-        MergedPage { id: 1, page, limiting_peer: Some(PeerId(3)) }
+        MergedPage { id: 1, page, limiting_peer: Some(PeerId(3)), is_incomplete: false }
     }
 
     #[test]

@@ -139,6 +139,7 @@ impl Task for ReservationCall {
             finish_reservation(tree.as_ref(), &self.nonce_id, &finished, is_stored, commands);
         };
         let is_release = self.intent == Intent::Release;
+        let is_ending = is_release || matches!(self.state, State::Ending(_));
         match (resolution, state, tree.clone()) {
             (None, ..) => {}
             (Some(Resolution::Deleted), ..) => {
@@ -153,21 +154,26 @@ impl Task for ReservationCall {
                 }
                 return create_answer(state);
             }
-            (Some(Resolution::Claimed(session_id)), ..) if is_release => {
+            (Some(Resolution::Claimed(session_id)), ..) if record.is_finished() && !is_release => {
+                return create_answer(ReservationState::Consumed(session_id.to_string()));
+            }
+            (Some(Resolution::Claimed(session_id)), ..) if is_ending => {
                 let finished = record.create_finished();
                 commands.push(StoreRequest::erase_record(&self.nonce_id, &finished).into());
                 self.state = State::Finishing(session_id);
             }
-            (Some(Resolution::Claimed(session_id)), ..) => {
-                return create_answer(ReservationState::Consumed(session_id.to_string()));
-            }
             (Some(Resolution::Open), ..) if is_release => {
                 self.end_reservation(Consumption::Released, &record, commands)
             }
-            (Some(Resolution::Open), NonceState::Live | NonceState::AtRisk, _) => {
+            // A claim is void if its session fails, so the holders decide until that session has a record.
+            (
+                Some(Resolution::Open | Resolution::Claimed(_)),
+                NonceState::Live | NonceState::AtRisk,
+                _,
+            ) => {
                 return create_assessment(ReservationState::Live, state == NonceState::AtRisk);
             }
-            (Some(Resolution::Open), _, Some(tree)) => {
+            (Some(Resolution::Open | Resolution::Claimed(_)), _, Some(tree)) => {
                 let deadline = now + (self.origin.round_deadline - now) / 2;
                 let (nonce_id, record) = (self.nonce_id.clone(), record.clone());
                 commands.push(
@@ -176,7 +182,9 @@ impl Task for ReservationCall {
                 );
                 self.state = State::Fetching;
             }
-            (Some(Resolution::Open), ..) => return create_answer(ReservationState::Unknown),
+            (Some(Resolution::Open | Resolution::Claimed(_)), ..) => {
+                return create_answer(ReservationState::Unknown);
+            }
         }
         Ok(None)
     }

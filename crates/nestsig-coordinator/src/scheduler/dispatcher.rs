@@ -96,6 +96,7 @@ impl Dispatcher {
     pub(crate) fn new(audit_key: &AuditSecretKey, seed: [u8; 32]) -> Self {
         let mut rounds = Rounds::default();
         rounds.fanout.enable_overtaking_detection();
+        rounds.fanout.enable_deferred_cancellation();
         rounds.fanout.set_has_peers(true);
         Self {
             trees: Arc::default(),
@@ -197,9 +198,10 @@ impl Dispatcher {
                 let kind = QueryKind::State;
                 self.submit_query(now, Query { id, tree, record, queued_at: now, deadline, kind })
             }
-            TreeCommand::List(first_id, deadline) => {
+            TreeCommand::List(tree, first_id, deadline) => {
                 let fanout = &mut self.rounds.fanout;
-                let result = self.pending_pages.request_page(now, fanout, id, first_id, deadline);
+                let result =
+                    self.pending_pages.request_page(now, fanout, id, &tree, first_id, deadline);
                 self.rounds
                     .events
                     .extend(result.err().map(|error| (id, Event::Listed(Err(error)))));
@@ -209,6 +211,7 @@ impl Dispatcher {
                     tree.as_ref().map_or(self.trees.get_child_ids(), |tree| &tree.child_ids);
                 self.rounds.fanout.cancel_reservation(now, child_ids, attempt_id)
             }
+            TreeCommand::Abandon(attempt) => self.rounds.abandon_attempt(now, attempt),
             TreeCommand::CancelFamily { tree, owner, nonce_id } => {
                 let child_ids =
                     tree.as_ref().map_or(self.trees.get_child_ids(), |tree| &tree.child_ids);
@@ -617,11 +620,11 @@ impl Dispatcher {
                     *is_first && blocker.is_none() && !has_queue && remaining > MIN_SPLIT_TIMEOUT;
                 let deadline = now + if is_shortened { remaining / 2 } else { remaining };
                 let attempt_id =
-                    self.attempt_key.draw_attempt(&origin.caller, nonce_id, &mut self.rng);
+                    self.attempt_key.draw_attempt(now, &origin.caller, nonce_id, &mut self.rng);
                 let label = self.seal_label(&attempt_id, nonce_id);
                 let round = Round::new(
                     id,
-                    Purpose::Reservation { channel: *channel, label },
+                    Purpose::Reservation { nonce_id: nonce_id.clone(), channel: *channel, label },
                     tree.clone(),
                     attempt_id,
                     deadline,

@@ -21,6 +21,8 @@ use super::slots::{RoundPermit, Slots};
 use crate::blame::delays::Delays;
 use crate::blame::stall_traces::StallTrace;
 use crate::blame::{Evidence, Inquiry, RoundWait};
+use crate::durability::StoreResult;
+use crate::reservation::abandoned_attempts::{AbandonedAttempt, AbandonedAttempts};
 use crate::reservation::commitment::{Commitment, HeldCommitments, create_parts, restore_nonces};
 use crate::reservation::holder_failure::HolderFailure;
 use crate::reservation::queries::{Query, QueryKind};
@@ -36,6 +38,7 @@ pub(crate) enum Purpose {
     /// The nonces, and the reservation of reserved ones, stay here until the attempt is sent.
     Attempt(Box<Attempt>, (Vec<ChildNonce>, Option<FetchTarget>)),
     Reservation {
+        nonce_id: Arc<str>,
         channel: u32,
         label: Option<Label>,
     },
@@ -83,6 +86,7 @@ pub(crate) struct Rounds {
     /// The reserved nonces that await aggregation.
     pub(crate) commitments: Vec<(TaskId, Commitment)>,
     held_commitments: HeldCommitments,
+    pub(crate) abandoned_attempts: AbandonedAttempts,
     /// The probes that have ended, each with its tree and fault if it has failed.
     pub(crate) finished_probes: Vec<(ChildId, Arc<Tree>, Option<Box<Evidence>>)>,
     pub(crate) retry_budgets: RetryBudgets,
@@ -292,12 +296,31 @@ impl Rounds {
         self.fail_attempt(id, attempt, evidence);
     }
 
+    /// Cancels `attempt` once the store has shown that it is not recorded.
+    pub(crate) fn abandon_attempt(&mut self, now: Instant, attempt: AbandonedAttempt) {
+        if let Some(attempt) = self.abandoned_attempts.push_attempt(attempt) {
+            self.fanout.cancel_reservation(now, &attempt.child_ids, attempt.attempt_id);
+        }
+    }
+
+    /// Consumes the `result` of the read that [`AbandonedAttempts::pop_operation`] has returned.
+    pub(crate) fn cancel_abandoned_attempts(&mut self, now: Instant, result: StoreResult) {
+        for attempt in self.abandoned_attempts.handle_store_result(now, result) {
+            self.fanout.cancel_reservation(now, &attempt.child_ids, attempt.attempt_id);
+        }
+    }
+
     pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
         let held_until = self.held_until.filter(|_| !self.held_rounds.is_empty());
-        [held_until, self.held_commitments.get_next_timeout(), self.fanout.get_next_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            held_until,
+            self.held_commitments.get_next_timeout(),
+            self.abandoned_attempts.get_next_timeout(),
+            self.fanout.get_next_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     fn start_round(&mut self, now: Instant, mut round: Round) {
@@ -368,6 +391,15 @@ impl Rounds {
                 return self
                     .holder_failures
                     .push((id, HolderFailure { inquiry, is_loss, is_fetch: true }));
+            }
+            Purpose::Reservation { nonce_id, .. } if evidence.fault.report.is_none() => {
+                let attempt = AbandonedAttempt {
+                    attempt_id: header.attempt_id,
+                    nonce_id: nonce_id.clone(),
+                    child_ids: tree.child_ids.clone(),
+                };
+                self.abandon_attempt(now, attempt);
+                evidence.child_id.map(Stage::Reserving)
             }
             _ => {
                 self.fanout.cancel_reservation(now, &tree.child_ids, header.attempt_id);

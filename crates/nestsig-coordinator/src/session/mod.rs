@@ -106,7 +106,9 @@ impl Task for Session {
         }
         let is_checked_reply = matches!(&event, Event::Stored(reply) if !reply.is_peek());
         if let Some(speculation) = self.speculation.as_mut().filter(|_| !is_checked_reply) {
-            return speculation.handle_event(now, &self.request, event, commands).map(|()| None);
+            return speculation
+                .handle_event(now, &self.request, &self.trees, event, commands)
+                .map(|()| None);
         }
         match (&mut self.state, event) {
             (_, Event::Queued) => {
@@ -283,7 +285,7 @@ impl Session {
             }
             return Ok(None);
         }
-        self.state = match validate_reservation(&self.request, nonce_id, reply) {
+        self.state = match validate_reservation(&self.request, &self.trees, nonce_id, reply) {
             // The events of a second attempt could not be told from those of the first.
             Ok(record) if attempt.is_some() && !record.is_finished() => {
                 let message = format!(

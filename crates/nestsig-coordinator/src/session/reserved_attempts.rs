@@ -30,6 +30,7 @@ use crate::task::{
     Command, Commands, Counter, Demand, Denial, Event, FetchResult, Loss, Need, Step, TreeCommand,
     compute_retry_delay,
 };
+use crate::trees::Trees;
 use crate::validation::require_valid;
 
 /// A fetch leaves at least this part of the tree's time to the attempt that follows it.
@@ -340,7 +341,10 @@ impl ReservedAttempts {
         let is_claimed = match resolution {
             Resolution::Open => false,
             Resolution::Claimed(id) if *id == *self.request.call.session_id => true,
-            Resolution::Claimed(id) | Resolution::Ended(Consumption::Session(id)) => {
+            Resolution::Claimed(id) => {
+                return report_conflict(&format!("is claimed by session {id:?}"));
+            }
+            Resolution::Ended(Consumption::Session(id)) => {
                 return report_conflict(&format!("was consumed by session {id:?}"));
             }
             Resolution::Ended(Consumption::Released) => return report_conflict("was released"),
@@ -399,6 +403,7 @@ impl ReservedAttempts {
 /// Returns the record in the `reply` to the read of the reservation `nonce_id`, if `request` may sign with it.
 pub(crate) fn validate_reservation(
     request: &SessionRequest,
+    trees: &Trees,
     nonce_id: &str,
     reply: StoreReply,
 ) -> Result<ReservationRecord, CallError> {
@@ -416,6 +421,13 @@ pub(crate) fn validate_reservation(
         let (channel, tree, key) = (record.channel, &record.tree, hex::encode(record.tree_key));
         format!(
             "nonce {nonce_id:?} is reserved for channel {channel} of tree {tree:?} with the key {key}"
+        )
+    })?;
+    // A signer keeps a reservation for one parent, and answers any other that it is lost.
+    require_valid(!trees.has_other_route(&record, &request.tree), || {
+        let (tree, requested) = (&record.tree, &request.tree.name);
+        format!(
+            "nonce {nonce_id:?} is reserved in tree {tree:?}, whose children differ from those of {requested:?}"
         )
     })?;
     Ok(record)

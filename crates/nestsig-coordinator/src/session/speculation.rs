@@ -15,6 +15,7 @@ use super::attempt::SessionRequest;
 use super::reserved_attempts::{ReservedAttempts, validate_reservation};
 use crate::durability::store_queue::{StoreReply, StoreRequest};
 use crate::task::{Commands, Event};
+use crate::trees::Trees;
 
 #[derive(Default)]
 pub(crate) struct Speculation {
@@ -44,6 +45,7 @@ impl Speculation {
         &mut self,
         now: Instant,
         request: &Arc<SessionRequest>,
+        trees: &Trees,
         event: Event,
         commands: &mut Commands,
     ) -> Result<(), CallError> {
@@ -54,7 +56,7 @@ impl Speculation {
                 } else {
                     self.reservation = Some(reply);
                 }
-                self.attempt = self.start_attempt(request, commands);
+                self.attempt = self.start_attempt(request, trees, commands);
             }
             (None, _) => {}
             (
@@ -74,11 +76,12 @@ impl Speculation {
     fn start_attempt(
         &mut self,
         request: &Arc<SessionRequest>,
+        trees: &Trees,
         commands: &mut Commands,
     ) -> Option<SpeculativeAttempt> {
         let reply = self.reservation.take_if(|_| self.is_session_absent)?;
         let (reservation, nonce_id) = (reply.get_value()?.clone(), request.call.nonce_id.as_ref()?);
-        let record = validate_reservation(request, nonce_id, reply).ok();
+        let record = validate_reservation(request, trees, nonce_id, reply).ok();
         let record = record.filter(|record| !record.is_finished())?;
         let attempts =
             Box::new(ReservedAttempts::start(request.clone(), nonce_id, record, commands));

@@ -197,7 +197,11 @@ impl ReplicaSet {
         }));
         Holders {
             peers,
-            is_exhaustive: self.is_issuer_unknown_to_peers(child_id, get_issuer_tag(&nonce.id)),
+            is_exhaustive: self.is_issuer_unknown_to_peers(
+                child_id,
+                get_issuer_tag(&nonce.id),
+                nonce.issuer,
+            ),
         }
     }
 

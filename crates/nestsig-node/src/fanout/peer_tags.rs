@@ -6,8 +6,8 @@
 //! address that this node still had when that status arrived.
 //!
 //! A *silent* peer is one that the store counts, but that sends no status. It may have any replica, so only an
-//! issuer that has answered at an address that this node still has is then known to be gone. Nonces name no issuer
-//! without tags, so those stay unknown.
+//! issuer whose address or installation this node has is then known to be gone. The reservation's [`IssuerHint`] names
+//! both. Nonces name no issuer without tags, so those stay unknown.
 //!
 //! A list can predate a new process. A reservation at that process is therefore recorded only once each peer has
 //! met it too, or must have a later list or count this node as silent.
@@ -19,6 +19,7 @@ use nestsig_wire::machine::PeerId;
 use nestsig_wire::reservation_id::ReplicaTag;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::issuer_hint::IssuerHint;
 use super::replica_set::ReplicaSet;
 use crate::control::ChildId;
 
@@ -93,7 +94,12 @@ impl ReplicaSet {
 
     /// Returns whether no peer coordinator has the issuer with `tag`, or any replica of `child_id` that might
     /// be that issuer and is unknown to this node.
-    pub(super) fn is_issuer_unknown_to_peers(&self, child_id: ChildId, tag: ReplicaTag) -> bool {
+    pub(super) fn is_issuer_unknown_to_peers(
+        &self,
+        child_id: ChildId,
+        tag: ReplicaTag,
+        hint: IssuerHint,
+    ) -> bool {
         let excludes_issuer = |list: &FxHashSet<ReplicaTag>| {
             if list.contains(&TRUNCATION_MARKER) {
                 return list.contains(&compute_checksum(&self.list_all_tags()));
@@ -107,11 +113,18 @@ impl ReplicaSet {
         };
         let PeerTags { lists, expired_tags, is_complete, .. } = &self.peer_tags;
         let lacks_list = self.peer_tags.has_silent_peer || lists.iter().any(FxHashSet::is_empty);
+        let has_successor = || {
+            let mut replicas = self.get_peers(child_id).iter().map(|peer| &self[*peer]);
+            replicas.any(|replica| {
+                hint.matches_replica(&replica.address, replica.tags.get_latest_installation_id())
+            })
+        };
         !self.has_peers
             || *is_complete
                 && lists.iter().all(excludes_issuer)
-                && expired_tags.get(&tag).is_none_or(|time| self.had_address_at(tag, *time))
-                && (!lacks_list || self.has_address_of(tag))
+                && (expired_tags.get(&tag).is_none_or(|time| self.had_address_at(tag, *time))
+                    && (!lacks_list || self.has_address_of(tag))
+                    || has_successor())
     }
 
     /// Returns until when a peer coordinator may take the process at `peer` for gone, if one still may.
@@ -200,7 +213,12 @@ mod tests {
             let lists = vec![(now, tags.iter().copied().collect())];
             replicas.set_tags_of_peers(now, lists, has_silent_peer);
             replicas.peer_tags.update_completeness(now + STATUS_COLLECTION_DURATION);
-            assert_eq!(replicas.is_issuer_unknown_to_peers(child_id, [2; _]), expected, "{tags:?}");
+            let is_unknown = |address| {
+                let hint = IssuerHint::new(0, address, Some([3; _]));
+                replicas.is_issuer_unknown_to_peers(child_id, [2; _], hint)
+            };
+            assert_eq!(is_unknown("another address"), expected, "{tags:?}");
+            assert!(is_unknown("address"), "{tags:?}");
         }
     }
 }

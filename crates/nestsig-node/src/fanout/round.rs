@@ -44,6 +44,8 @@ impl Fault {
 /// What one replica has contributed to a round.
 #[derive(Debug)]
 pub(super) enum Reply {
+    /// A fetch asks it only after the first child.
+    Unasked,
     Pending,
     /// It has said that it has answered. Links are ordered, so the answer will not arrive by itself.
     Dropped,
@@ -53,8 +55,13 @@ pub(super) enum Reply {
 }
 
 impl Reply {
+    /// Returns whether the replica owes it.
     pub(super) fn is_missing(&self) -> bool {
         matches!(self, Self::Pending | Self::Dropped)
+    }
+
+    pub(super) fn has_arrived(&self) -> bool {
+        !matches!(self, Self::Unasked | Self::Pending | Self::Dropped)
     }
 }
 

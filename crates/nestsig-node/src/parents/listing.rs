@@ -10,7 +10,8 @@ use std::time::Instant;
 
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_wire::listing::{
-    FULL_RANGE, Label, ListRequest, MAX_LABEL_BYTES, MAX_PAGE_ENTRIES, Page, PageEntry,
+    CLIENT_LIST_FLAG, FULL_RANGE, Label, ListRequest, MAX_LABEL_BYTES, MAX_PAGE_ENTRIES, Page,
+    PageEntry,
 };
 use nestsig_wire::machine::LinkId;
 use nestsig_wire::{AttemptId, ChildRecord};
@@ -20,7 +21,7 @@ use super::quota::Account;
 use super::{ParentItem, Parents, Request};
 use crate::token_bucket::TokenBucket;
 
-/// The pages with entries that one link gets per second. A coordinator asks for 50, and each level of
+/// The pages with several entries that one link gets per second. A coordinator asks for 50, and each level of
 /// replicated groups can double that.
 const MAX_PAGE_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 /// The unanswered `List` requests of one link.
@@ -93,8 +94,8 @@ pub struct Listing {
     pub deadline: Instant,
     /// As requested.
     pub range: RangeInclusive<AttemptId>,
+    pub(crate) request_id: u64,
     link: LinkId,
-    request_id: u64,
     /// The node's own reservations.
     page: Page,
 }
@@ -111,11 +112,13 @@ impl<T> Parents<T> {
             link.listings.may_seem_empty = omits_open_links && page == Page::create_empty(&range);
         }
         let listing = Listing { deadline: now + timeout, range, link: link_id, request_id, page };
-        if pending_count > MAX_PENDING_LIST_COUNT {
+        if pending_count <= MAX_PENDING_LIST_COUNT {
+            self.items.push_back(ParentItem::List(listing));
+        } else if request_id & CLIENT_LIST_FLAG != 0 {
+            self.drop_listing(listing);
+        } else {
             self.send_page(now, listing, None);
             self.request_relist_if(now, |id, _| id == link_id);
-        } else {
-            self.items.push_back(ParentItem::List(listing));
         }
     }
 
@@ -147,14 +150,16 @@ impl<T> Parents<T> {
             });
             page.merge_page(Page { last_id, entries: entries.collect() });
         }
-        let is_limited =
-            !page.entries.is_empty() && !link.listings.pages.take_token(now, MAX_PAGE_RATE);
-        if is_limited {
-            page.entries.clear();
+        if page.entries.len() > 1 && !link.listings.pages.take_token(now, MAX_PAGE_RATE) {
+            page.truncate_entries(1);
         }
         link.outbox.push(now, &ChildRecord::Page { request_id: listing.request_id, page });
-        if is_limited {
-            self.request_relist_if(now, |id, _| id == listing.link);
+    }
+
+    /// Leaves `listing` unanswered.
+    pub(crate) fn drop_listing(&mut self, listing: Listing) {
+        if let Some(link) = self.links.get_mut(&listing.link) {
+            link.listings.pending_count -= 1;
         }
     }
 

@@ -182,10 +182,11 @@ impl Simulation {
             )) => {
                 let is_state_durable = match state {
                     ReservationState::Consumed(id) => {
-                        // A claim that was pending during the call may be void by now.
+                        // A claim without a session's record can still become void.
                         let claim = Consumption::Session(id.as_str().into());
                         self.list_consumptions(nonce_id, self.now).contains(&claim)
-                            && (!self.is_void_claim(&claim, submitted_at)
+                            && (!self.is_void_claim(&claim, self.now)
+                                && !self.is_pending_claim(&claim, self.now)
                                 || self.is_finished(nonce_id))
                     }
                     ReservationState::Released => {
@@ -194,7 +195,8 @@ impl Simulation {
                     ReservationState::Lost => {
                         matches!(read_consumer(self.now), Some(Consumption::Lost(_)))
                     }
-                    _ => read_consumer(submitted_at).is_none(),
+                    _ => read_consumer(submitted_at)
+                        .is_none_or(|claim| self.is_pending_claim(&claim, submitted_at)),
                 };
                 let may_omit_key = tree.is_none() && matches!(state, ReservationState::Consumed(_));
                 is_state_durable

@@ -146,6 +146,11 @@ impl Simulation {
         session.is_some_and(|session| matches!(session.outcome, SessionOutcome::Failed(_)))
     }
 
+    pub(super) fn is_pending_claim(&self, consumption: &Consumption, time: Duration) -> bool {
+        matches!(consumption, Consumption::Session(session_id)
+            if self.store.read_record::<SessionRecord>(session_id, time).is_none())
+    }
+
     pub(super) fn is_finished(&self, nonce_id: &str) -> bool {
         let record = self.store.read_record::<ReservationRecord>(nonce_id, self.now);
         record.is_some_and(|record| record.is_finished())

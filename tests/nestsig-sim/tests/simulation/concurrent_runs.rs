@@ -165,6 +165,22 @@ fn failed_session_leaves_its_nonce_to_the_same_request_under_one_new_id() {
 }
 
 #[test]
+fn claim_without_a_session_record_is_consumed_only_once_it_cannot_become_void() {
+    let simulation = &mut start_cluster(3);
+    let call = create_abandoned_session(simulation, true);
+    assert_eq!(query_state(simulation, 1, "n"), ReservationState::Live);
+
+    simulation.inject_fault("compliance", 0, Fault::Crash);
+    simulation.clear_faults("compliance", 0);
+    simulation.run_for(Duration::from_secs(2));
+    let state = query_state(simulation, 1, "n");
+    assert!(matches!(state, ReservationState::Consumed(_)), "{state:?}");
+    assert_eq!(simulation.execute_call(call).unwrap_err().code, ErrorCode::NonceLost);
+    assert_eq!(query_state(simulation, 2, "n"), state);
+    simulation.check_quiescence();
+}
+
+#[test]
 fn release_ends_a_nonce_whose_claim_is_void() {
     let simulation = &mut start_cluster(3);
     let call = create_abandoned_session(simulation, true);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nestsig_records::call::{Answer, Call, DEFAULT_TIMEOUT, ReservationState};
+use nestsig_records::call::{Answer, Call, DEFAULT_TIMEOUT, ErrorCode, ReservationState};
 use nestsig_sim::{ClusterSpec, Fault, Simulation};
 
 use crate::reservations::{create_reservation_call, create_reserved_session, reserve_nonce};
@@ -127,6 +127,20 @@ fn pages_have_each_open_reservation_of_the_tree_once() {
         assert!(nonce_ids.iter().eq(&expected), "{fault:?} of {name}: {}", nonce_ids.len());
     }
     assert_eq!(list_nonce_ids(simulation, "small"), ["other"]);
+}
+
+#[test]
+fn list_is_complete_or_fails_while_replicas_of_every_child_are_out() {
+    let spec = create_spec().with_replicas("ops", 2).with_replicas("desk", 2);
+    let simulation = &mut start_simulation(spec);
+    simulation.run_for(Duration::from_secs(1));
+    reserve_nonce(simulation, "n");
+    ["ops", "desk"].into_iter().for_each(|name| simulation.inject_fault(name, 0, Fault::Pause));
+    let result =
+        simulation.execute_call(Call::ListNonces { tree: "custody".into(), page_token: [0; _] });
+    assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    simulation.run_for(SETTLING_DURATION);
+    assert_eq!(list_nonce_ids(simulation, "custody"), ["n"]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use nestsig_records::call::{Answer, Call, ErrorCode, ReservationState};
 use nestsig_sim::{Fault, Options, Simulation, StoreFault, WITNESS, run_seeds};
 
 use crate::reservations::{create_reservation_call, create_reserved_session, query_state};
+use crate::risks::assess_nonce;
 use crate::support::*;
 
 const GROUPS: [&str; 4] = ["ops", "desk", "region", "team"];
@@ -86,6 +87,75 @@ fn sessions_sign_and_reserve_during_successive_faults_of_each_replica_and_witnes
             sign_sessions(simulation, calls, &format!("after {fault:?} of {name}"));
             simulation.check_quiescence();
         }
+    }
+}
+
+#[test]
+fn isolated_replica_gets_no_reservation_and_its_own_are_at_risk() {
+    let simulation = &mut start_cluster();
+    let count_local =
+        |simulation: &Simulation| simulation.read_metric(SIGNER, "signer_local_reservations");
+    simulation
+        .reconfigure_replicas(|spec| spec.isolated_replica = Some(0), |name, _| name == SIGNER);
+    simulation.run_for(2 * SETTLING_DURATION);
+    (1..3).for_each(|replica| simulation.inject_fault(SIGNER, replica, Fault::Pause));
+    let index = simulation.submit_call(create_reservation_call("local"), 5 * SETTLING_DURATION);
+    simulation.wait_for_result(index.unwrap()).unwrap();
+    assert_eq!(count_local(simulation), 1);
+
+    (1..3).for_each(|replica| simulation.clear_faults(SIGNER, replica));
+    simulation.run_for(SETTLING_DURATION);
+    create_sessions(simulation, "shared", 8);
+    assert_eq!(count_local(simulation), 1);
+    assert_eq!(assess_nonce(simulation, "local"), (ReservationState::Live, true));
+    assert_eq!(assess_nonce(simulation, "shared-0"), (ReservationState::Live, false));
+}
+
+fn list_readiness(simulation: &Simulation) -> [bool; 3] {
+    [0, 1, 2].map(|replica| simulation.is_ready(SIGNER, replica))
+}
+
+#[test]
+fn simultaneous_reloads_move_the_table_to_the_new_first_witnesses() {
+    let simulation = &mut start_cluster();
+    let calls = create_sessions(simulation, "n", 4);
+    simulation.reconfigure_cluster(|spec| spec.first_witness_offset = 1);
+    simulation.run_for(2 * SETTLING_DURATION);
+    assert_eq!(list_readiness(simulation), [true; 3]);
+    assert_eq!(count_entries(simulation), [4; 3]);
+
+    simulation.inject_fault(WITNESS, 0, Fault::Crash);
+    simulation.run_for(2 * SETTLING_DURATION);
+    assert_eq!(list_readiness(simulation), [true, true, false]);
+    sign_sessions(simulation, calls, "without the first witness of replica 2");
+}
+
+#[test]
+fn table_keeps_its_former_witness_while_a_peer_is_out_or_may_stop() {
+    for fault in [Some(Fault::Crash), Some(Fault::Pause), None] {
+        let simulation = &mut start_cluster();
+        let calls = create_sessions(simulation, "n", 4);
+        match fault {
+            Some(fault) => simulation.inject_fault(SIGNER, 2, fault),
+            None => simulation.set_cordoned(SIGNER, 2, true),
+        }
+        simulation.run_for(Duration::from_millis(10));
+        let is_reloaded = |name: &str, replica| name == SIGNER && replica < 2;
+        simulation.reconfigure_replicas(|spec| spec.first_witness_offset = 1, is_reloaded);
+        simulation.run_for(2 * SETTLING_DURATION);
+        for replica in 0..2 {
+            assert!(!simulation.is_ready(SIGNER, replica), "{fault:?}");
+            let entry_count =
+                simulation.read_replica_metric(SIGNER, replica, "signer_table_entries");
+            assert_eq!(entry_count, 4, "{fault:?}");
+        }
+
+        simulation.clear_faults(SIGNER, 2);
+        simulation.run_for(SETTLING_DURATION);
+        simulation.set_cordoned(SIGNER, 2, false);
+        simulation.run_for(4 * SETTLING_DURATION);
+        assert_eq!(list_readiness(simulation), [true; 3], "{fault:?}");
+        sign_sessions(simulation, calls, &format!("after {fault:?}"));
     }
 }
 

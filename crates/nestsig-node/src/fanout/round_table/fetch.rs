@@ -161,7 +161,7 @@ impl<T> RoundTable<T> {
                 ),
             };
         let first_peers =
-            searches.iter().map(|search| Some((*search.candidates.front()?, Reply::Pending)));
+            searches.iter().map(|search| Some((*search.candidates.front()?, Reply::Unasked)));
         let Some(replies) = first_peers.collect::<Option<Vec<_>>>() else {
             return self.finished_rounds.push_back((state, Outcome::Queried(NonceState::Unknown)));
         };
@@ -233,7 +233,6 @@ impl<T> RoundTable<T> {
                 fetch.searches.iter_mut().zip(&round.replies).enumerate()
             {
                 let is_punctual = |peer: &PeerId| is_punctual(now, &children.replicas, *peer);
-                // A search that has not started has its first replica as the next one.
                 if reply.is_missing()
                     && !is_punctual(peer)
                     && search.candidates.front().is_some_and(is_punctual)
@@ -287,7 +286,7 @@ impl<T> RoundTable<T> {
                 Reply::State(NonceState::Unknown),
             );
         };
-        round.replies[index].0 = peer;
+        round.replies[index] = (peer, Reply::Pending);
         let timeout = round.child_timeout.saturating_sub(now - round.started_at);
         let header = create_request_header(round_id, timeout, fetch.header);
         let FetchTarget { reservation_id, label, awaits_holders, accepts_cached } =
@@ -401,7 +400,7 @@ impl Fetch {
             let is_silent = !search.has_unknown_answer
                 && search.holders.peers.iter().all(|holder| replicas.is_silent(*holder));
             // A replica that has yet to answer may be a substitute.
-            if !reply.is_missing()
+            if reply.has_arrived()
                 && (is_silent && !search.holders.peers.is_empty()
                     || search.has_silent_answer && !search.has_unknown_answer)
             {

@@ -93,8 +93,12 @@ impl<T> RoundTable<T> {
         let Some(part) = parts.iter().find(|part| part.indexes.contains(&index)) else { return };
         let replica = &children.replicas[round.replies[index].0];
         // A replica that cannot assess its own risk cannot replace a cordoned sibling either.
-        let is_at_risk = replica.supports(Capabilities::CORDONED)
+        let is_irreplaceable = replica.supports(Capabilities::CORDONED)
             && !replica.supports(Capabilities::ASSESSMENTS);
+        // A replica without peers answers live only for its own nonces, and cannot know that its siblings share theirs.
+        let is_isolated = !replica.supports(Capabilities::REPLICATED)
+            && children.replicas.has_sharing_issuer(now, replica.child);
+        let is_at_risk = is_irreplaceable || is_isolated;
         let min_state = if is_at_risk { NonceState::AtRisk } else { NonceState::Live };
         round.replies[index].1 = Reply::State(state.max(min_state));
         round.missing_count -= 1;
