@@ -132,7 +132,7 @@ fn simultaneous_reloads_move_the_table_to_the_new_first_witnesses() {
 
 #[test]
 fn table_keeps_its_former_witness_while_a_peer_is_out_or_may_stop() {
-    for fault in [Some(Fault::Crash), Some(Fault::Pause), None] {
+    for fault in [Some(Fault::Partition), Some(Fault::Pause), None] {
         let simulation = &mut start_cluster();
         let calls = create_sessions(simulation, "n", 4);
         match fault {
