@@ -52,6 +52,9 @@ impl Signer {
             replication.witness_change_announced_at = None;
             return;
         };
+        // A peer may have become overdue since the latest event.
+        self.update_table_status(now);
+        let Some(replication) = self.replication.as_deref_mut() else { return };
         if replication.table.get_table_id().is_none() || replication.negotiate_witness_change(now) {
             tracing::info!(signer = %self.name, "rejoining the table of bindings through the first witness");
             replication.witness_change_announced_at = None;
