@@ -17,4 +17,5 @@ overlaps one. A checkpoint per commit needs three syncs, and still permits torn 
 files as they once were cannot be told from the current ones. Two scripts now copy the watermark, since they would otherwise be refused for lacking it.
 
 **Tests** The tests of `nestsig-sqlite`, `replaced_record_leaves_the_files_of_an_idle_storage`, `databases_of_ceed05a4_open_whole`,
-`test_damaged_channel_log_rolls_back_silently`, `test_live_copy_of_channel_database_is_stale`, `test_start_on_full_disk_disables_log_check`
+`test_damaged_channel_log_rolls_back_silently`, `test_live_copy_of_channel_database_is_stale`, `test_start_on_full_disk_disables_log_check`,
+`test_approver_opens_old_state`
