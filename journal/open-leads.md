@@ -28,9 +28,8 @@ Models noted these while reading, loading or testing the fixes since `8f30687`. 
 | Stores | Raft's blocking pool keeps up to 512 threads forever. Coordinators with 20 more threads had [110 to 200 MiB more memory](soak.md#memory). |
 | Stores | With all disks full, each lookup of an uncovered ID takes about 1 s and delays others. Coverage on a member that was just rebuilt from a snapshot is untested. |
 | Stores | A Raft snapshot sends its chain in one message of at most 64 MiB. Once, signing did not resume in time in `postgres_password_is_reloaded`. |
-| Stores | `store recover` may keep a fork's unconfirmed record whose write intent is missing: if that is in a damaged block, or if the recovered Raft member holds part of a snapshot. |
 | Stores | Without the right `record.keys`, a lossy `store recover` discards every unreadable record that an unacknowledged intent lists, also one that an earlier insertion had confirmed. |
-| Stores | By reading, a member with too little space to convert its Raft log, but enough not to count as full, fails to open instead of serving reads. A conversion never resumes, and that of a large log was not timed. |
+| Stores | A conversion of the Raft log never resumes, and that of a large log was not timed. |
 | Stores | By reading, the conversion refuses a Raft log with the gap that `21bc6881` can leave behind [a tail of a higher term](raft-higher-term-tail.md). That member must be emptied. |
 | Reservations | A pass just before the grace period of an unrecorded reservation ends delays its release by 10 minutes. |
 | Replicas | The fix for the reserved sessions that a paused group host [failed](fetch.md) has not run on 60 machines. |

@@ -24,7 +24,8 @@ All but the last were rejected by reasoning, and not built.
 
 - An insertion of sessions or reservations starts with one system record: each key with 8 bytes of its value's hash, and the IDs of the intents that were confirmed since.
   The hash keeps an insertion that lost to an earlier value from discarding that value. Each run of a repeated write has its own intent, since it may have met another store.
-- A coordinator deletes confirmed intents 1,024 at a time, and only after an insertion. At its start, and every 10 s while the store changes, it reads the intents of others, and acknowledges them too.
+- A key starts with its writer's confirmed position, so an acknowledgement has a higher key than its intent. A coordinator deletes the lowest 512, and only after an insertion ([why in that order](bugs/stores/backlog-of-intents-loses-sessions.md)).
+  At its start, and every 10 s while the store changes, it reads all intents, and acknowledges those that nobody has.
 - A lossy recovery overwrites the closed records of unacknowledged intents with the empty value, which answers `expired`. A deletion would reopen the ID if a repeated command then found no loss.
 - It skips that if the copy's last state is known to be confirmed. A backup records this if a quorum holds exactly its state, and a witness keeps the fingerprints of its last 65,536 confirmed checkpoints. It saves 64.
 
@@ -52,8 +53,8 @@ PostgreSQL looks up at most 32 rows in the statement that it already runs. No st
 
 ## Cost
 
-One more entry per insertion, of about 50 bytes per record with a UUID, and one commit per 1,024 insertions. It is inline in RocksDB, since the deletion of a separate value would make a purge rewrite its file.
-Raft commits the first part of a split write before the others, and a batch has at most 1,022 requests so that it is rarely split.
+One more entry per insertion, of about 50 bytes per record with a UUID, and one commit per 512 insertions. It is inline in RocksDB, since the deletion of a separate value would make a purge rewrite its file.
+An insertion is limited in entries and bytes, so that it is [one commit](bugs/stores/split-insertion-omits-sessions.md) with its intent.
 
 `2128b08d`, which has many other changes too, ran alternately with `20c0f02e`: 15 s of ordinary sessions at 4,000/s on `large.toml` with delayed replies, on 32 threads without IFMA.
 Every session was signed in time. Steal time was up to 14% in the first two pairs and 0% in the third. Times are in ms, and CPU is per session. The highest rate was not measured.

@@ -71,22 +71,27 @@ pub fn create_backup(
         if let Some(horizon) = view.read_horizon() {
             write_record(HORIZON_KEY.into(), Ok(Some(horizon)))?;
         }
-        write_intents(view, write_record)?;
-        view.visit_records(|key, value| write_record(key, value.map(Some)))
+        let omits_intents = write_intents(view, write_record)?;
+        view.visit_records(|key, value| write_record(key, value.map(Some)))?;
+        Ok(omits_intents)
     })
 }
 
 /// Writes the readable write intents, from which a recovery tells the records that may be unconfirmed.
-fn write_intents(view: &StoreView, write_record: &mut WriteRecord) -> Result<(), BackupError> {
-    let mut start_key = INTENT_KEY_PREFIX.to_vec();
+/// Returns whether it has omitted one.
+fn write_intents(view: &StoreView, write_record: &mut WriteRecord) -> Result<bool, BackupError> {
+    let (mut start_key, mut omits_intents) = (INTENT_KEY_PREFIX.to_vec(), false);
     loop {
-        let mut keys = view.tolerate_error(view.scan_keys(&start_key)).unwrap_or_default();
-        keys.retain(|key| key.starts_with(INTENT_KEY_PREFIX));
-        let Some(last_key) = keys.last() else { return Ok(()) };
+        let Some(keys) = view.tolerate_error(view.scan_prefix(INTENT_KEY_PREFIX, &start_key))
+        else {
+            return Ok(true);
+        };
+        let Some(last_key) = keys.last() else { return Ok(omits_intents) };
         start_key = [last_key, &[0][..]].concat();
         for key in keys {
-            if let Some(value) = view.tolerate_error(view.get_record(&key)) {
-                write_record(key, Ok(value))?;
+            match view.tolerate_error(view.get_record(&key)) {
+                Some(value) => write_record(key, Ok(value))?,
+                None => omits_intents = true,
             }
         }
     }
@@ -111,7 +116,7 @@ pub fn create_incremental_backup(
     let base =
         reader.header.last_change.filter(|change| change.number > 0).ok_or_else(create_error)?;
     write_backup(source, &output, Some(base), |view, write_record| {
-        write_changes(view, base, write_record)?.then_some(()).ok_or_else(create_error)
+        write_changes(view, base, write_record)?.then_some(false).ok_or_else(create_error)
     })
 }
 
@@ -153,11 +158,12 @@ fn write_changes(
     Ok(last_change == base || (number > base.number && number == last_change.number))
 }
 
+/// `write_records` returns whether it has omitted a write intent.
 fn write_backup(
     source: impl Into<BackupSource>,
     BackupOutput { path: output_file, identity_file }: &BackupOutput,
     base: Option<Change>,
-    write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<(), BackupError>,
+    write_records: impl FnOnce(&StoreView, &mut WriteRecord) -> Result<bool, BackupError>,
 ) -> Result<u64, BackupError> {
     let convert_error = BackupError::from_io(output_file);
     if output_file.symlink_metadata().is_ok() {
@@ -176,7 +182,8 @@ fn write_backup(
     let header = BackupHeader { base, last_change: view.tolerate_error(view.read_last_change()) };
     let mut writer = BackupWriter::new(output, header).map_err(convert_error)?;
     let (mut record_count, mut unreadable_count, mut first_cause) = (0, 0, None);
-    write_records(&view, &mut |key, value| {
+    let mut lacks_intents = false;
+    let omits_intents = write_records(&view, &mut |key, value| {
         // The settings follow the records, and a restore needs no other system record.
         if is_system_key(&key) && key != HORIZON_KEY && !key.starts_with(INTENT_KEY_PREFIX) {
             return Ok(());
@@ -189,6 +196,7 @@ fn write_backup(
                 horizon => horizon,
             },
             Err(cause) => {
+                lacks_intents |= key.starts_with(INTENT_KEY_PREFIX);
                 unreadable_count += 1;
                 first_cause.get_or_insert(cause);
                 Some(Bytes::from_static(UNREADABLE_VALUE))
@@ -201,10 +209,10 @@ fn write_backup(
     ClusterVersion::check_settings(settings.as_deref())?;
     let chain = view.tolerate_error(view.read_chain());
     let key_error = view.get_damage();
-    let heads = chain.unwrap_or_default().get_heads();
-    let is_confirmed = confirmed.is_some_and(|confirmed| confirmed.heads == heads);
-    let evidence = BackupEvidence { is_complete: key_error.is_none(), is_confirmed };
-    let settings = Settings::create_restored_value(settings, heads, evidence);
+    let (chain, lacks_intents) = (chain.unwrap_or_default(), lacks_intents || omits_intents);
+    let is_confirmed = confirmed.is_some_and(|confirmed| confirmed.heads == chain.get_heads());
+    let evidence = BackupEvidence { is_complete: key_error.is_none(), is_confirmed, lacks_intents };
+    let settings = Settings::create_restored_value(settings, &chain, evidence);
     writer.write_record(SETTINGS_KEY, Some(&settings)).map_err(convert_error)?;
     let unverified_cause = view.get_unverified_cause();
     let completeness = match (&unverified_cause, &key_error) {

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use nestsig_chain::{BackupEvidence, Heads, SETTINGS_KEY, Settings};
+use nestsig_chain::{BackupEvidence, Chain, SETTINGS_KEY, Settings};
 use nestsig_store::{Entry, HORIZON_KEY, Horizon, UNREADABLE_VALUE, is_client_key, is_system_key};
 use nestsig_store_postgres::{PostgresConfig, PostgresImport};
 use nestsig_store_rocksdb::change_log::Change;
@@ -122,7 +122,7 @@ fn verify_chain(input: &BackupInput) -> Result<(u64, Vec<Completeness>), BackupE
 
 /// Returns the settings that a backup of release 21bc6881 or earlier implies.
 fn create_unknown_settings() -> Bytes {
-    Settings::create_restored_value(None, Heads::default(), BackupEvidence::default())
+    Settings::create_restored_value(None, &Chain::default(), BackupEvidence::default())
 }
 
 fn load_records(

@@ -91,6 +91,14 @@ impl Chain {
         heads.iterate_links().all(|(index, link)| self.has_link(index, link))
     }
 
+    /// Returns whether it lacks a link of `heads` that it cannot have pruned.
+    pub fn lacks_heads(&self, heads: &Heads) -> bool {
+        heads.iterate_links().any(|(index, link)| {
+            let pruned_count = self.streams.get(index).map_or(0, |stream| stream.pruned_count);
+            link.sequence > pruned_count && !self.has_link(index, link)
+        })
+    }
+
     /// Returns the heads, and the other links whose sequence numbers are at least those of `since`.
     #[must_use]
     pub fn copy_suffix(&self, since: &Heads) -> Self {

@@ -9,11 +9,15 @@ use nestsig_wire::{DecodeError, Reader, Record, encode_frame, put_bytes};
 use crate::checkpoint::read_sequence;
 use crate::messages::{read_tag, read_text};
 use crate::{
-    Checkpoint, ClusterVersion, Fingerprint, Heads, WitnessAddress, WitnessId, WitnessList,
+    Chain, Checkpoint, ClusterVersion, Fingerprint, Heads, Link, WitnessAddress, WitnessId,
+    WitnessList,
 };
 
 /// Holds the [`Settings`]. A store of an earlier release, and a new one, has none and no link.
 pub const SETTINGS_KEY: &[u8] = b"\0chain";
+
+/// The most links of an [`Origin`], which take half of the limit of a value.
+const MAX_ORIGIN_LINK_COUNT: u64 = 4096;
 
 /// The value of [`SETTINGS_KEY`]. It starts with the [`ClusterVersion`] and the big-endian `branch`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -68,6 +72,10 @@ pub struct Origin {
     pub fingerprint: Fingerprint,
     /// Whether a quorum is known to have held it, so that the copy is no fork.
     pub is_confirmed: bool,
+    /// The last links up to that state. If they include what the witnesses hold, the copy is no fork.
+    pub chain: Chain,
+    /// Whether the copy may have a record without its write intent.
+    pub lacks_intents: bool,
 }
 
 /// What a backup has found out about the state that it reads.
@@ -77,6 +85,8 @@ pub struct BackupEvidence {
     pub is_complete: bool,
     /// Whether a quorum of the witnesses holds that state.
     pub is_confirmed: bool,
+    /// Whether a write intent was unreadable.
+    pub lacks_intents: bool,
 }
 
 /// Names one accepted loss.
@@ -110,33 +120,40 @@ impl Settings {
         bytes.copied().map_or(0, u64::from_be_bytes)
     }
 
-    /// Returns the value that a backup holds in place of the settings `value` and the links of a store
-    /// at `heads`.
+    /// Returns the value that a backup holds in place of the settings `value` and the `chain` of a store.
     pub fn create_restored_value(
         value: Option<Bytes>,
-        heads: Heads,
+        chain: &Chain,
         evidence: BackupEvidence,
     ) -> Bytes {
         let settings = value.and_then(|value| Self::from_value(value).ok()).unwrap_or_default();
-        let is_complete = evidence.is_complete && !heads.is_empty();
-        let mut origin = settings.find_origin(heads);
+        let mut origin = settings.find_origin(chain);
+        origin.lacks_intents |= evidence.lacks_intents;
         origin.is_confirmed |= evidence.is_confirmed && settings.phase == Phase::Active;
-        if !is_complete {
+        if !evidence.is_complete {
             origin.checkpoint = Checkpoint::default();
         }
         Self { base: Heads::default(), phase: Phase::Restored { origin }, ..settings }.to_value()
     }
 
-    /// Returns the origin of a store with these settings and `heads`.
-    pub fn find_origin(&self, heads: Heads) -> Origin {
+    /// Returns the origin of a store with these settings and `chain`.
+    pub fn find_origin(&self, chain: &Chain) -> Origin {
         match &self.phase {
-            Phase::Active if heads.is_empty() => Origin::default(),
+            Phase::Active if chain.is_empty() => Origin::default(),
             Phase::Active => {
-                let checkpoint = Checkpoint { branch: self.branch, heads };
+                let checkpoint = Checkpoint { branch: self.branch, heads: chain.get_heads() };
+                let stream_count = checkpoint.heads.iterate_links().count() as u64;
+                let first_kept = checkpoint.heads.iterate_links().map(|(index, head)| {
+                    let sequence =
+                        (head.sequence + 1).saturating_sub(MAX_ORIGIN_LINK_COUNT / stream_count);
+                    Link { sequence: sequence.max(self.base.get_link(index).sequence), ..head }
+                });
+                let chain = chain.copy_suffix(&first_kept.collect());
                 Origin {
                     fingerprint: checkpoint.compute_fingerprint(),
                     checkpoint,
-                    is_confirmed: false,
+                    chain,
+                    ..Origin::default()
                 }
             }
             Phase::Restored { origin } | Phase::Recovering { origin, .. } => origin.clone(),
@@ -184,6 +201,7 @@ impl Record for Settings {
     }
 }
 
+/// It ends the settings. The origin's last two fields end it, since release ceed05a4 neither writes nor reads them.
 impl Record for Phase {
     fn encode(&self, buffer: &mut BytesMut) {
         match self {
@@ -199,19 +217,30 @@ impl Record for Phase {
                 buffer.put_u8((*is_cutoff_fixed).into());
             }
         }
+        if let Self::Restored { origin } | Self::Recovering { origin, .. } = self {
+            origin.chain.encode(buffer);
+            buffer.put_u8(origin.lacks_intents.into());
+        }
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        match reader.read_u8()? {
-            0 => Ok(Self::Active),
-            1 => Ok(Self::Restored { origin: Origin::decode(reader)? }),
-            2 => Ok(Self::Recovering {
+        let mut phase = match reader.read_u8()? {
+            0 => Self::Active,
+            1 => Self::Restored { origin: Origin::decode(reader)? },
+            2 => Self::Recovering {
                 origin: Origin::decode(reader)?,
                 closure: Closure::decode(reader)?,
                 is_cutoff_fixed: reader.read_bool("cutoff flag")?,
-            }),
-            value => Err(DecodeError::UnknownTag { field: "phase", value }),
+            },
+            value => return Err(DecodeError::UnknownTag { field: "phase", value }),
+        };
+        if let Self::Restored { origin } | Self::Recovering { origin, .. } = &mut phase
+            && !reader.is_empty()
+        {
+            origin.chain = Chain::decode(reader)?;
+            origin.lacks_intents = reader.read_bool("missing intent flag")?;
         }
+        Ok(phase)
     }
 }
 
@@ -227,6 +256,7 @@ impl Record for Origin {
             checkpoint: Checkpoint::decode(reader)?,
             fingerprint: reader.read_array()?,
             is_confirmed: reader.read_bool("confirmation flag")?,
+            ..Self::default()
         })
     }
 }

@@ -50,8 +50,8 @@ pub use self::durability::expiry::select_expired_keys;
 use self::durability::history_writes::{AddedKeys, HistoryWrites};
 use self::durability::store_queue::{Requesters, StoreQueue};
 pub use self::durability::{
-    EXPIRED_VALUE, FirstStart, RecoveryOptions, StoreEffect, StoreOperation, StoreResult,
-    StoreState, StoreStatus, StoreWitnessAddress, StoreWitnessConfig,
+    DiscardedRecords, EXPIRED_VALUE, FirstStart, RecoveryOptions, StoreEffect, StoreOperation,
+    StoreResult, StoreState, StoreStatus, StoreWitnessAddress, StoreWitnessConfig,
 };
 pub use self::peers::PEER_STATUS_INTERVAL;
 use self::peers::PeerStatuses;

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, Outcome, PAGE_BYTES};
 use crate::router::Router;
 use crate::runtime::spawn_task;
-use crate::types::{Command, StoreSnapshot, get_entry_bytes};
+use crate::types::{Command, StoreSnapshot};
 
 const MAX_PENDING_OPERATIONS: usize = 16;
 /// The pause after an operation, for each one that is pending. It spaces operations evenly, so that
@@ -69,7 +69,7 @@ impl Batcher {
     ) -> Result<StoreSnapshot, StoreError> {
         let (responder, receiver) = oneshot::channel();
         let (byte_count, deadline) =
-            (entries.iter().map(get_entry_bytes).sum(), Instant::now() + CALL_TIMEOUT);
+            (entries.iter().map(Entry::count_bytes).sum(), Instant::now() + CALL_TIMEOUT);
         let call = Call { entries, parameters, byte_count, deadline, responder };
         self.calls.try_send(call).map_err(|error| match error {
             mpsc::error::TrySendError::Full(_) => StoreError::QueueFull { limit: MAX_QUEUED_CALLS },

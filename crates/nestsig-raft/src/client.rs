@@ -9,10 +9,12 @@ use nestsig_chain::Heads;
 use nestsig_store::{Change, Entry, Horizon, StoreError, Write};
 
 use crate::batcher::{Batcher, CALL_TIMEOUT, CallParameters, check_write_outcome};
+use crate::error::ReplicationError;
 use crate::member::Member;
 use crate::network::message::{MAX_OPERATION_ENTRIES, Operation, PAGE_BYTES, ReadOperation};
+use crate::network::peers::run_with_timeout;
 use crate::retention::may_delete_key;
-use crate::types::{Command, StoreSnapshot, get_entry_bytes};
+use crate::types::{Command, StoreSnapshot, build_head_only_bound};
 
 type CallResult = Result<StoreSnapshot, StoreError>;
 
@@ -50,6 +52,20 @@ impl Client {
         .await
     }
 
+    /// Returns once this member has applied every write that completed before the call.
+    pub(crate) async fn wait_until_applied(&self) -> Result<(), StoreError> {
+        let snapshot = self.read_snapshot(Vec::new(), build_head_only_bound()).await?;
+        let (heads, replica) = (snapshot.chain.get_heads(), self.member.get_replica()?);
+        let wait = run_with_timeout(CALL_TIMEOUT, async {
+            let mut progress = replica.raft.watch_apply_progress();
+            while !replica.state_machine.get_head_state().chain.get_heads().dominates(&heads) {
+                progress.changed().await.map_err(ReplicationError::from_unavailable)?;
+            }
+            Ok(snapshot)
+        });
+        self.await_call(async { Ok(wait.await?) }).await.map(drop)
+    }
+
     pub(crate) async fn write_change(&self, write: Write) -> CallResult {
         let Write { change, branch, required, since } = write;
         let parameters = CallParameters { branch, required, since };
@@ -73,14 +89,12 @@ impl Client {
         entries: Vec<Entry>,
         parameters: &CallParameters,
     ) -> CallResult {
-        let byte_count: usize = entries.iter().map(get_entry_bytes).sum();
+        let byte_count: usize = entries.iter().map(Entry::count_bytes).sum();
         if (1..=MAX_OPERATION_ENTRIES).contains(&entries.len()) && byte_count <= PAGE_BYTES {
             return self.await_call(batcher.submit_entries(entries, parameters.clone())).await;
         }
-        let mut calls = (split_entries(&entries).into_iter())
+        let calls = (split_entries(&entries).into_iter())
             .map(|part| self.await_call(batcher.submit_entries(part, parameters.clone())));
-        // The first entry may be a write intent, without which no other must commit.
-        try_join_all(calls.by_ref().take(1)).await?;
         // `QueueFull` would promise that no part was written.
         try_join_all(calls).await.map_err(|error| match error {
             StoreError::QueueFull { .. } => StoreError::Unavailable(error.to_string()),
@@ -178,7 +192,7 @@ fn split_entries(entries: &[Entry]) -> Vec<Vec<Entry>> {
                 byte_count = 0;
             }
         }
-        byte_count += get_entry_bytes(entry);
+        byte_count += entry.count_bytes();
     }
     parts
 }

@@ -111,13 +111,19 @@ async fn poll_with_witnesses(member: &Member, storage: &Storage) -> Floor {
     }
 }
 
-/// Returns the floor of the members that have answered, if they are a majority and none of them has a leader.
+/// Returns the floor of the members that have answered, if they are a quorum and none of them has a working leader.
 fn compute_partial_floor(mut poll: Poll) -> Option<Floor> {
     let required_count = poll.statuses.len();
     poll.statuses.retain(|_, status| status.is_ok());
-    let is_sufficient = (required_count / 2 + 1..required_count).contains(&poll.statuses.len())
+    // A leader without a quorum still sends heartbeats, so its own answer overrides its followers'.
+    let has_working_leader = |status: &Status| {
+        let leader = status.state.vote.and_then(|vote| poll.statuses.get(&vote.leader_id.node_id));
+        let leader_phase = leader.and_then(|leader| Some(leader.as_ref().ok()?.phase));
+        status.phase.is_ready() && !matches!(leader_phase, Some(Phase::NoLeader | Phase::Rejoining))
+    };
+    let is_sufficient = poll.statuses.len() < required_count
         && is_quorum(&poll.latest.state.membership, |id| poll.statuses.contains_key(&id))
-        && poll.statuses.values().flatten().all(|status| !status.phase.is_ready());
+        && !poll.statuses.values().flatten().any(has_working_leader);
     let floor = compute_floor(poll).ok().filter(|_| is_sufficient)?;
     Some(Floor { lacks_member: true, ..floor })
 }

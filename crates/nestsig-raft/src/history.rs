@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
+use nestsig_chain::Heads;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
 use crate::guard::check_store_id;
+use crate::network::message::ConfirmedHeads;
 use crate::storage::StoreId;
 use crate::storage::state_machine::Applied;
 use crate::types::LogId;
@@ -94,6 +96,8 @@ pub(crate) struct ForkDetector {
     /// The store to which `history` belongs.
     pub(crate) store_id: Arc<OnceLock<StoreId>>,
     pub(crate) history: Mutex<History>,
+    /// `None` until the first report of the witnesses' state.
+    confirmed_heads: Mutex<Option<ConfirmedHeads>>,
     divergence: watch::Sender<Option<String>>,
 }
 
@@ -128,24 +132,66 @@ impl ForkDetector {
         ReplicationError::Diverged(self.get_divergence().unwrap_or_default())
     }
 
-    /// After a fork, the side that lacks a membership change stops, or else the one that ends in the earlier term.
-    /// That is the member which was missing when the others rejoined through the witnesses.
-    /// [`ReplicationError::Diverged`] means that the caller must stop.
-    pub(crate) fn check_caller(&self, store_id: Option<StoreId>, caller: &History) -> Result<()> {
+    /// Takes a report of confirmed heads, with those heads if this member's chain has them.
+    pub(crate) fn record_confirmed_heads(&self, own_heads: Option<Heads>) {
+        let mut confirmed_heads = self.confirmed_heads.lock();
+        let ConfirmedHeads(latest) = confirmed_heads.get_or_insert_default();
+        if let Some(heads) = own_heads.filter(|heads| heads.dominates(latest)) {
+            *latest = heads;
+        }
+    }
+
+    /// Returns `None` if no witnesses check this store.
+    pub(crate) fn get_confirmed_heads(&self) -> Option<ConfirmedHeads> {
+        self.confirmed_heads.lock().clone()
+    }
+
+    /// After a fork, this member stops if it lacks confirmed heads that the caller has. `lacks_caller_heads` tells
+    /// that for a chain that has the given entry. Otherwise the call fails, since the witnesses may yet confirm
+    /// either side, and the caller stops when this side calls it with later heads.
+    ///
+    /// Without witnesses, the side that lacks a membership change stops, or else the one that ends in the earlier
+    /// term. [`ReplicationError::Diverged`] then means that the caller must stop.
+    pub(crate) fn check_caller(
+        &self,
+        store_id: Option<StoreId>,
+        caller: &History,
+        lacks_caller_heads: impl FnOnce(Option<LogId>) -> bool,
+    ) -> Result<()> {
         let own = self.history.lock();
         let conflict = (caller.last_log_id.filter(|log_id| own.contradicts(*log_id)))
             .or(own.last_log_id.filter(|log_id| caller.contradicts(*log_id)));
         let Some(reason) = conflict.map(describe_conflict) else { return Ok(()) };
+        let (membership_index, last_log_id) = (own.membership_index, own.last_log_id);
+        drop(own);
         if !self.is_same_store(store_id) {
             let message = "the call has a conflicting history, and lacks this member's store ID";
             return Err(ReplicationError::from_unavailable(message));
         }
-        if (caller.membership_index, caller.last_log_id) < (own.membership_index, own.last_log_id) {
-            return Err(ReplicationError::Diverged(reason));
+        if self.get_confirmed_heads().is_none() {
+            if (caller.membership_index, caller.last_log_id) < (membership_index, last_log_id) {
+                return Err(ReplicationError::Diverged(reason));
+            }
+        } else if self.get_divergence().is_none() && !lacks_caller_heads(last_log_id) {
+            return Err(build_undecided_error(&reason));
         }
         self.report_divergence(reason);
         Ok(())
     }
+
+    /// Takes a receiver's demand that this member stop. Release ceed05a4 makes it regardless of the witnesses.
+    pub(crate) fn handle_rejection(&self, reason: &str) -> ReplicationError {
+        match self.get_confirmed_heads() {
+            Some(_) => build_undecided_error(reason),
+            None => ReplicationError::from_unavailable(self.report_divergence(reason.to_owned())),
+        }
+    }
+}
+
+fn build_undecided_error(reason: &str) -> ReplicationError {
+    ReplicationError::Unavailable(format!(
+        "{reason}; keep both directories until the store witnesses have confirmed one side"
+    ))
 }
 
 fn describe_conflict(log_id: LogId) -> String {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use nestsig_chain::Heads;
+use nestsig_chain::{Chain, Heads};
 use nestsig_store::{StatusExchange, StoreMetrics};
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, RwLock};
@@ -17,6 +17,7 @@ use crate::compaction::compact_log;
 use crate::config::{MemberId, ReplicationConfig};
 use crate::error::{ReplicationError, Result};
 use crate::failure_detector::detect_leader_failures;
+use crate::fence::fence_missing_members;
 use crate::guard::{self, Floor};
 use crate::history::ForkDetector;
 use crate::log_copy::{copy_missing_entries, read_entries_after};
@@ -134,6 +135,20 @@ impl Member {
     pub(crate) fn check_not_diverged(&self) -> Result<()> {
         let Some(reason) = self.fork_detector.get_divergence() else { return Ok(()) };
         Err(self.build_state_error(&format!("has stopped: {}", ReplicationError::Diverged(reason))))
+    }
+
+    /// Returns the applied links from `since` on, while the storage is open.
+    pub(crate) fn read_chain(&self, since: &Heads) -> Option<Chain> {
+        let (storage, _) = self.storage.lock().clone()?;
+        Some(storage.state_machine.database.read_state(since).ok()?.chain)
+    }
+
+    /// Returns whether the chain is known to lack `heads` although the entry `log_id` is applied.
+    pub(crate) fn lacks_heads(&self, heads: &Heads, log_id: Option<LogId>) -> bool {
+        // The history has an entry before the chain has the links of its batch.
+        let is_applied = (self.storage.lock().as_ref())
+            .is_some_and(|(storage, _)| storage.state_machine.get_applied_log_id() >= log_id);
+        is_applied && self.read_chain(heads).is_some_and(|chain| chain.lacks_heads(heads))
     }
 
     pub(crate) async fn get_status(&self) -> Result<Status> {
@@ -297,6 +312,7 @@ impl Member {
             Ok(never) = Box::pin(detect_leader_failures(self, &replica)) => match never {},
             never = Box::pin(schedule_campaigns(self, &replica)) => match never {},
             never = Box::pin(monitor_failed_reads(&replica)) => match never {},
+            never = Box::pin(fence_missing_members(self, &replica)) => match never {},
             error = Box::pin(guard::refresh_floor(&self.peers, &replica)) => error,
             Err(error) = self.monitor_storage(storage) => error,
             error = compact_log(&replica, self.config.log_retention) => error,

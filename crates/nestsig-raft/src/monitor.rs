@@ -81,6 +81,7 @@ pub(crate) async fn monitor_replica(member: &Member, replica: &Arc<Replica>) -> 
         let phase = match leader_id {
             _ if !is_current => Phase::CatchingUp,
             None => Phase::NoLeader,
+            _ if replica.needs_fence.load(Ordering::Relaxed) => Phase::CatchingUp,
             _ if is_lagging || metrics.last_applied < replica.floor.log_id => Phase::CatchingUp,
             _ if replica.state_machine.check_valid_at(metrics.last_applied).is_err() => {
                 Phase::CatchingUp

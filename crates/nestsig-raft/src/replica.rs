@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -23,13 +23,14 @@ use tokio::time::Instant;
 use crate::compaction::COMPACTIONS_PER_RETENTION;
 use crate::config::MemberId;
 use crate::error::{ReplicationError, Result};
+use crate::fence::build_fence_command;
 use crate::guard::Floor;
 use crate::member::Member;
 use crate::network::message::{ConsensusState, Operation, Outcome, Phase, ReadOperation};
 use crate::network::peers::{Peers, run_with_timeout};
 use crate::network::raft_client::RaftClientFactory;
 use crate::quorum_pair::{FollowerVote, is_quorum_pair};
-use crate::retention::{ExpiryLock, check_expiry_allowed};
+use crate::retention::{ExpiryLock, affects_snapshots, check_expiry_allowed};
 use crate::storage::Storage;
 use crate::storage::log::{LogReader, LogStore};
 use crate::storage::state_machine::StateMachine;
@@ -42,6 +43,8 @@ pub(crate) struct Replica {
     pub(crate) floor: Floor,
     /// The number of status requests received.
     pub(crate) status_count: AtomicU64,
+    /// Whether it has rejoined without a member, and `fence` has yet to commit a link.
+    pub(crate) needs_fence: AtomicBool,
     /// Updated by `monitor`.
     pub(crate) phase: Mutex<Phase>,
     pub(crate) last_snapshot_activity: Arc<Mutex<Option<Instant>>>,
@@ -105,6 +108,7 @@ impl Replica {
             log: log_reader,
             floor,
             status_count: AtomicU64::new(0),
+            needs_fence: AtomicBool::new(floor.lacks_member),
             phase: Mutex::new(Phase::CatchingUp),
             last_snapshot_activity,
             expiry_lock,
@@ -271,7 +275,7 @@ impl Replica {
                 return Ok(Outcome { store_id, log_id: None, snapshot });
             }
         }
-        if let Command::Expire { .. } = command {
+        if affects_snapshots(&command) {
             check_expiry_allowed(self)?;
         }
         let response =
@@ -358,7 +362,10 @@ impl Replica {
             result.map_err(ReplicationError::from_unavailable)
         };
         let joint = append_membership(vec![old_ids, new_ids.clone()], *current.log_id()).await?;
-        append_membership(vec![new_ids], Some(joint.log_id)).await
+        let response = append_membership(vec![new_ids], Some(joint.log_id)).await?;
+        // The witnesses must not admit a disk with the earlier voters.
+        let fence = self.raft.client_write(build_fence_command()).await;
+        fence.map(|_| response).map_err(ReplicationError::from_unavailable)
     }
 
     /// If this member leads, returns the other voter that has synced and applied the most entries.

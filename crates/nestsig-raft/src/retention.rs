@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use crate::error::{ReplicationError, Result};
 use crate::replica::Replica;
+use crate::types::Command;
 
 /// Longer than openraft's pause before it repeats a snapshot that an earlier expiry interrupted.
 const SNAPSHOT_RETRY_WINDOW: Duration = Duration::from_millis(500);
@@ -16,6 +17,12 @@ const SNAPSHOT_RETRY_WINDOW: Duration = Duration::from_millis(500);
 /// Returns whether an expiry may delete `key`. A snapshot's receiver deletes each such key that the snapshot lacks.
 pub(crate) fn may_delete_key(horizon: Horizon, key: &[u8]) -> bool {
     key.starts_with(INTENT_KEY_PREFIX) || horizon.covers_key(key)
+}
+
+/// Returns whether `command` invalidates a snapshot from before it, whose replay needs the earlier horizon. A deletion
+/// without a horizon names only write intents.
+pub(crate) fn affects_snapshots(command: &Command) -> bool {
+    matches!(command, Command::Expire { horizon, .. } if *horizon != Horizon::default())
 }
 
 /// Suspends expiry while a snapshot is sent, because an expiry would invalidate it.

@@ -14,8 +14,8 @@ use crate::error::{ReplicationError, Result};
 use crate::guard::check_store_id;
 use crate::member::Member;
 use crate::network::message::{
-    Envelope, Extension, Operation, PROTOCOL_VERSION, Phase, Request, Response, Status,
-    build_sequence_error,
+    ConfirmedHeads, Envelope, Extension, Operation, PROTOCOL_VERSION, Phase, Request, Response,
+    Status, build_sequence_error,
 };
 use crate::network::{Frames, Handler};
 use crate::quorum_pair::{FollowerVote, wait_for_leader_sync};
@@ -37,13 +37,19 @@ pub(crate) fn create_handler(member: Arc<Member>) -> Handler {
 async fn handle_call(member: Arc<Member>, mut frames: Frames) -> Result<Responses> {
     let build_first_request_error = || build_sequence_error("the first request of a call");
     let first_frame = frames.next().await.ok_or_else(build_first_request_error)?;
-    let (Envelope { store_id, request, .. }, extension) = parse_request(&member, &first_frame)?;
-    let (history, follower) = match extension {
-        Some(Extension::History(history)) => (Some(history), None),
-        Some(Extension::FollowerVote(follower)) => (None, Some(follower)),
-        None => (None, None),
-    };
-    history.iter().try_for_each(|history| member.fork_detector.check_caller(store_id, history))?;
+    let (Envelope { store_id, request, .. }, suffix) = parse_request(&member, &first_frame)?;
+    let (history, follower) =
+        match (!suffix.is_empty()).then(|| decode_prefix(suffix)).transpose()? {
+            Some((Extension::History(history), suffix)) => {
+                let heads = (!suffix.is_empty()).then(|| decode(suffix)).transpose()?;
+                let ConfirmedHeads(heads) = heads.unwrap_or_default();
+                let lacks_heads = |log_id| member.lacks_heads(&heads, log_id);
+                member.fork_detector.check_caller(store_id, &history, lacks_heads)?;
+                (Some(history), None)
+            }
+            Some((Extension::FollowerVote(follower), _)) => (None, Some(follower)),
+            None => (None, None),
+        };
     if let Err(error) = member.check_not_diverged() {
         let (Request::GetStatus, Some(_)) = (request, history) else { return Err(error) };
         // The other members' guards need an answer, and must treat this disk as lost.
@@ -132,14 +138,14 @@ fn execute_for_follower(
     stream::select(notice, outcome.into_stream()).boxed()
 }
 
-fn parse_request(member: &Member, frame: &[u8]) -> Result<(Envelope, Option<Extension>)> {
+/// Also returns the bytes after the envelope.
+fn parse_request<'frame>(member: &Member, frame: &'frame [u8]) -> Result<(Envelope, &'frame [u8])> {
     let version: u32 = decode(frame)?;
     if version != PROTOCOL_VERSION {
         let message = format!("protocol version is {version}, expected {PROTOCOL_VERSION}");
         return Err(ReplicationError::Invalid(message));
     }
     let (Envelope { store_id, target_id, request, .. }, suffix) = decode_prefix(frame)?;
-    let extension = (!suffix.is_empty()).then(|| decode(suffix)).transpose()?;
     let member_id = member.config.member_id;
     if target_id != member_id {
         let message = format!("member_id at this address is {member_id}, expected {target_id}");
@@ -175,7 +181,7 @@ fn parse_request(member: &Member, frame: &[u8]) -> Result<(Envelope, Option<Exte
         return Err(ReplicationError::Invalid(message));
     }
 
-    Ok((Envelope { version, store_id, target_id, request }, extension))
+    Ok((Envelope { version, store_id, target_id, request }, suffix))
 }
 
 /// Ends the call at a request that differs from an applied entry, which openraft would take for a match. The leader's

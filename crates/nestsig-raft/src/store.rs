@@ -166,6 +166,11 @@ impl RecordStore for ReplicatedStore {
     }
 
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
+        self.client.wait_until_applied().await?;
+        self.scan_readable_keys(start_key).await
+    }
+
+    async fn scan_readable_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
         match self.member.get_ready_replica() {
             Some(replica) => Ok(replica.state_machine.database.scan_keys(start_key).await?),
             None => Err(StoreError::Unavailable("this member is not current".to_owned())),
@@ -187,6 +192,11 @@ impl RecordStore for ReplicatedStore {
 
     fn report_witnessed_heads(&self, heads: Option<Heads>) {
         *self.member.witnessed_heads.lock() = heads;
+    }
+
+    fn report_confirmed_heads(&self, heads: Heads) {
+        let has_heads = self.member.read_chain(&heads).is_some_and(|chain| chain.contains(&heads));
+        self.member.fork_detector.record_confirmed_heads(has_heads.then_some(heads));
     }
 
     fn publish_status(&self, payload: Bytes) -> Result<(), StoreError> {

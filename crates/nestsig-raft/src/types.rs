@@ -101,11 +101,6 @@ impl<'de> Deserialize<'de> for Records {
     }
 }
 
-/// Returns the memory that `entry` occupies, which also bounds its encoded size.
-pub(crate) fn get_entry_bytes(entry: &Entry) -> usize {
-    size_of::<Entry>() + entry.key.len() + entry.value.len()
-}
-
 pub(crate) fn get_addresses(membership: &Membership) -> MemberAddresses {
     membership.nodes().map(|(member_id, node)| (*member_id, node.addr.clone())).collect()
 }

@@ -79,6 +79,8 @@ async fn open_store(
                 revocation_wait.cancelled_owned(),
             )
             .await?;
+            // The witnesses decide a fork from the first connection on.
+            store.report_confirmed_heads(Default::default());
             (Arc::new(store), StoreLocation::Directory(directory.clone()))
         }
         StoreConfig::Postgres { .. } => {
@@ -213,12 +215,14 @@ impl StoreAdapter {
                 machine.set_store_ready(is_ready);
                 machine.set_store_read_only(is_read_only);
                 let status = machine.get_store_status();
-                (machine.is_store_witnessed(), status.find_latest_heads(), status.state)
+                let heads = status.find_latest_heads();
+                (machine.is_store_witnessed(), heads, status.confirmed, status.state)
             };
-            let (is_witnessed, heads, state) =
+            let (is_witnessed, heads, confirmed, state) =
                 handle.call_machine(exchange_states).await.unwrap_or_default();
             self.is_witnessed.store(is_witnessed, Ordering::Relaxed);
             self.store.report_witnessed_heads(heads);
+            self.store.report_confirmed_heads(confirmed.heads);
             // Calls wait for a check, so clients need not avoid a coordinator that has just started.
             let is_usable = is_ready && (is_witnessed || state == StoreState::Unchecked);
             if was_usable.replace(is_usable) != Some(is_usable) {

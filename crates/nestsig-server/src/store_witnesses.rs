@@ -7,7 +7,8 @@ use anyhow::{Context, Result, anyhow, bail};
 use nestsig_chain::{Checkpoint, Closure, Phase, SETTINGS_KEY, Settings};
 use nestsig_config::CoordinatorConfig;
 use nestsig_coordinator::{
-    Coordinator, RecoveryOptions, StoreEffect, StoreState, StoreStatus, StoreWitnessConfig,
+    Coordinator, DiscardedRecords, RecoveryOptions, StoreEffect, StoreState, StoreStatus,
+    StoreWitnessConfig,
 };
 use nestsig_runtime::{Handle, IoThread};
 use nestsig_store::{Consistency, RecordStore};
@@ -97,6 +98,8 @@ pub struct Recovery {
     pub is_lossless: bool,
     /// The IDs that this recovery or an earlier one has closed.
     pub closure: Option<Closure>,
+    /// The records that may never have been confirmed.
+    pub discarded: DiscardedRecords,
 }
 
 /// Moves `store` and its witnesses to a new branch.
@@ -137,5 +140,6 @@ pub async fn recover_store(
     }
     let closure = status.settings.and_then(|settings| settings.closure.clone());
     let previous_id = previous.and_then(|settings| settings.closure).map(|closure| closure.id);
-    Ok(Recovery { is_lossless: closure.as_ref().map(|closure| closure.id) == previous_id, closure })
+    let is_lossless = closure.as_ref().map(|closure| closure.id) == previous_id;
+    Ok(Recovery { is_lossless, closure, discarded: status.discarded })
 }

@@ -17,6 +17,12 @@ use crate::{Durability, Engine, RECORDS_COLUMN_FAMILY};
 
 /// The horizon that covers every deletion. It exceeds the stored one during a snapshot.
 const REQUIRED_HORIZON_KEY: &[u8] = b"required_horizon";
+/// Is 1 while the records of a replicated member are ahead of its chain.
+const PARTIAL_SNAPSHOT_KEY: &[u8] = b"partial_snapshot";
+
+pub(crate) fn has_partial_snapshot(rocksdb: &DB) -> Result<bool, StoreError> {
+    Ok(rocksdb.get(PARTIAL_SNAPSHOT_KEY)?.is_some_and(|value| value == [1]))
+}
 
 pub(crate) fn read_required_horizon(rocksdb: &DB) -> Result<Horizon, StoreError> {
     Ok(Horizon::decode(rocksdb.get(REQUIRED_HORIZON_KEY)?.as_deref()))
@@ -146,6 +152,11 @@ impl<'engine> RecordBatch<'engine> {
     /// Stages an advance to the horizon of the last committed [`Self::require_horizon`].
     pub fn store_required_horizon(&mut self) -> Result<(), StoreError> {
         self.expire(read_required_horizon(self.engine.as_raw())?, &[])
+    }
+
+    /// Stages whether the records include pages of a snapshot that the chain has not reached.
+    pub fn mark_partial_snapshot(&mut self, is_partial: bool) {
+        self.write_batch.put(PARTIAL_SNAPSHOT_KEY, [is_partial.into()]);
     }
 
     /// Stages the deletion of the system records and the links, for a store that joins another one.

@@ -20,7 +20,7 @@ use nestsig_store::{Entry, FIRST_CLIENT_KEY, HORIZON_KEY, Horizon, StoreError};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rocksdb::checkpoint::Checkpoint;
 
-use crate::batch::read_required_horizon;
+use crate::batch::{has_partial_snapshot, read_required_horizon};
 use crate::chain_state::read_chain;
 use crate::change_log::{Change, ChangeEntry, has_recent_backup, iterate_changes, record_backup};
 use crate::damaged_keys::SalvagedKeys;
@@ -147,15 +147,17 @@ impl StoreView {
             thread::sleep(2 * REQUEST_POLL_INTERVAL);
             view = Self::open(directory)?;
         }
-        if view.tolerate_error(view.has_required_horizon()) == Some(false) {
+        if view.tolerate_error(view.has_partial_snapshot()) == Some(true) {
             return Err(OpenError::IncompleteSnapshot { directory: directory.into() });
         }
         Ok(view)
     }
 
-    fn has_required_horizon(&self) -> Result<bool, StoreError> {
+    /// Release ceed05a4 leaves only the required horizon.
+    fn has_partial_snapshot(&self) -> Result<bool, StoreError> {
         let horizon = Horizon::decode(self.get_record(HORIZON_KEY)?.as_deref());
-        Ok(horizon.time_ms >= self.database.run_read(read_required_horizon)?.time_ms)
+        Ok(self.database.run_read(has_partial_snapshot)?
+            || horizon.time_ms < self.database.run_read(read_required_horizon)?.time_ms)
     }
 
     /// Returns the value of `result`. An error becomes the view's [damage](Self::get_damage).
@@ -199,6 +201,19 @@ impl StoreView {
     /// Returns one page of keys from `start_key` on.
     pub fn scan_keys(&self, start_key: &[u8]) -> Result<Vec<Bytes>, StoreError> {
         self.database.run_read(|rocksdb| RecordIterator::new(rocksdb, start_key)?.take_page())
+    }
+
+    /// Returns the keys of that page which start with `prefix`. Damage behind them is no error.
+    pub fn scan_prefix(&self, prefix: &[u8], start_key: &[u8]) -> Result<Vec<Bytes>, StoreError> {
+        self.database.run_read(|rocksdb| {
+            let mut keys = Vec::new();
+            let result = RecordIterator::new(rocksdb, start_key)?.fill_page(&mut keys);
+            match keys.iter().position(|key| !key.starts_with(prefix)) {
+                Some(count) => keys.truncate(count),
+                None => result?,
+            }
+            Ok(keys)
+        })
     }
 
     /// Returns the last entry of the log of changes.

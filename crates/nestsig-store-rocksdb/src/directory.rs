@@ -119,7 +119,8 @@ pub(crate) fn parse_file_number(path: &Path) -> Option<u64> {
 }
 
 /// Returns whether the file system can hold the table files that recovery creates from the
-/// write-ahead logs in `directory` and in a database below it. It needs blocks, inodes and quota.
+/// write-ahead logs in `directory` and in a database below it, and a copy of the latter, which is a Raft
+/// log that awaits its conversion. It needs blocks, inodes and quota.
 pub fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
     /// Covers the manifest, the options file and the first writes to the new log.
     const MARGIN_BYTES: u64 = 16 << 20;
@@ -128,11 +129,16 @@ pub fn has_space_for_recovery(directory: &Path) -> io::Result<bool> {
 
     let entries = fs::read_dir(directory)?.flatten();
     let subdirectories = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
-    let nested_logs =
-        subdirectories.flat_map(|entry| list_numbered_files(&entry.path(), "log")).flatten();
-    let logs = list_numbered_files(directory, "log")?.into_iter().chain(nested_logs);
-    let log_bytes: u64 = logs.flat_map(|path| path.metadata()).map(|metadata| metadata.len()).sum();
-    let required_bytes = log_bytes + MARGIN_BYTES;
+    let nested_files = subdirectories
+        .flat_map(|entry| {
+            ["log", "sst"].map(|extension| list_numbered_files(&entry.path(), extension))
+        })
+        .flatten()
+        .flatten();
+    let files = list_numbered_files(directory, "log")?.into_iter().chain(nested_files);
+    let file_bytes: u64 =
+        files.flat_map(|path| path.metadata()).map(|metadata| metadata.len()).sum();
+    let required_bytes = file_bytes + MARGIN_BYTES;
     let statistics = nix::sys::statvfs::statvfs(directory)?;
     // A file system without a limit on inodes reports a total of 0.
     let has_inodes =

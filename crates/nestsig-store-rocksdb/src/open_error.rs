@@ -42,7 +42,7 @@ pub enum OpenError {
     #[error("record store {directory} is corrupt: {reason}; {REMEDY}")]
     Corrupt { directory: PathBuf, reason: String },
     #[error(
-        "record store {directory} holds part of a snapshot, so a backup would let expired IDs be \
+        "record store {directory} holds part of a snapshot, so a backup could let IDs be \
          signed again; let the member catch up, or run `nestsig store recover` first"
     )]
     IncompleteSnapshot { directory: PathBuf },

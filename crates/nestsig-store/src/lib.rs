@@ -18,9 +18,9 @@ pub use horizon::{HORIZON_EXEMPT_KEY_PREFIX, Horizon};
 pub use metrics::{DiskUsage, ReplicationMetrics, SYNC_DURATION_BOUNDS_SECONDS, StoreMetrics};
 pub use peer_status::{MAX_STATUS_BYTES, PeerStatus, PeerView, STATUS_LIFETIME, StatusExchange};
 pub use record_store::{
-    Consistency, Entry, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_MERGED_KEYS, MAX_QUEUED_REQUESTS,
-    MAX_VALUE_BYTES, RecordStore, SCAN_PAGE_KEYS, UNREADABLE_VALUE, validate_entries,
-    validate_keys,
+    Consistency, Entry, MAX_ATOMIC_BYTES, MAX_ATOMIC_ENTRIES, MAX_BATCH_ENTRIES, MAX_KEY_BYTES,
+    MAX_MERGED_KEYS, MAX_QUEUED_REQUESTS, MAX_VALUE_BYTES, RecordStore, SCAN_PAGE_KEYS,
+    UNREADABLE_VALUE, validate_entries, validate_keys,
 };
 pub use request::{
     Change, CommitDigest, Configuration, Read, Request, Response, Snapshot, Values, Write,

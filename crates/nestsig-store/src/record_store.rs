@@ -14,6 +14,10 @@ pub const MAX_KEY_BYTES: usize = 512;
 pub const MAX_VALUE_BYTES: usize = 256 * 1024;
 /// Maximum number of keys or entries in one call.
 pub const MAX_BATCH_ENTRIES: usize = 65_536;
+/// An insertion of at most this many entries and [`MAX_ATOMIC_BYTES`] is one commit.
+pub const MAX_ATOMIC_ENTRIES: usize = 1024;
+/// The limit of the sum of [`Entry::count_bytes`] that goes with [`MAX_ATOMIC_ENTRIES`].
+pub const MAX_ATOMIC_BYTES: usize = 512 << 10;
 /// Maximum number of keys that one scan returns.
 pub const SCAN_PAGE_KEYS: usize = 512;
 /// Capacity of a store's request queue.
@@ -37,6 +41,11 @@ impl Entry {
     /// Creates an entry.
     pub fn new(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
         Self { key: key.into(), value: value.into() }
+    }
+
+    /// Returns the memory that it occupies, which also bounds its encoded size.
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.key.len() + self.value.len()
     }
 }
 
@@ -64,8 +73,8 @@ pub enum Consistency {
 ///
 /// Every result has one element per input, in input order. Calls may run concurrently, and
 /// concurrent writes share syncs, so a caller should not wait for one batch before it submits the
-/// next. A batch is not atomic, but no entry commits before its first one. Dropping a future does not
-/// cancel its write.
+/// next. An insertion within [`MAX_ATOMIC_ENTRIES`] and [`MAX_ATOMIC_BYTES`] is atomic, and no other
+/// batch need be. Dropping a future does not cancel its write.
 #[async_trait]
 pub trait RecordStore: Send + Sync + 'static {
     /// Returns the durable value of each key. No witness can check the result, so it is never an answer.
@@ -90,12 +99,12 @@ pub trait RecordStore: Send + Sync + 'static {
         }
     }
 
-    /// Returns the first [`SCAN_PAGE_KEYS`] keys from `start_key` on, in ascending order. It may
-    /// miss recent changes.
+    /// Returns the first [`SCAN_PAGE_KEYS`] keys from `start_key` on, in ascending order, from one state
+    /// that has every write which completed, on any member, before the call.
     async fn scan_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError>;
 
-    /// Like [`Self::scan_keys`], for maintenance. A store that has no other copy of a damaged block omits
-    /// that block's key range instead of failing.
+    /// Like [`Self::scan_keys`], for maintenance: the state may miss recent changes, and a store that has no
+    /// other copy of a damaged block omits that block's key range instead of failing.
     async fn scan_readable_keys(&self, start_key: Bytes) -> Result<Vec<Bytes>, StoreError> {
         self.scan_keys(start_key).await
     }
@@ -115,6 +124,10 @@ pub trait RecordStore: Send + Sync + 'static {
     /// Reports the latest heads among the replies of a quorum of witnesses, or that there is no such quorum. A
     /// replicated store can tell from them that its disk has every confirmed commit. Does not block.
     fn report_witnessed_heads(&self, _heads: Option<Heads>) {}
+
+    /// Reports the latest heads that a quorum of witnesses is known to have held, or empty ones. From the first
+    /// report on, only such heads decide which side of a replicated store's fork stops. Does not block.
+    fn report_confirmed_heads(&self, _heads: Heads) {}
 
     /// Sends `payload`, of at most [`MAX_STATUS_BYTES`](crate::MAX_STATUS_BYTES), to the other
     /// coordinators of this store, at most once. Does not block.

@@ -11,8 +11,6 @@ A leader's history is also only in the first frame of a call. A paused member re
 **Fix** The side whose history ends in the earlier term stops, since the others rejoin in a later one. The witnesses still refuse a side that lacks a confirmed commit.
 An append that differs from an applied entry ends its call, and the next call has the current history.
 
-**Not fixed** A missing member that was only paused or cut off sends its checkpoint when it reconnects. If the others have not committed since, the witnesses accept it, and
-refuse the store until `store recover`. No answer is wrong. A commit right after the rejoin would shorten that window but not close it, since the checkpoint can be in transit.
-`test_resumed_member_makes_witnesses_refuse_idle_store` is the expected failure.
+**Later** The terms proved to be the wrong judge, and a paused member's checkpoint could still reach the witnesses. [The witnesses now decide](later-term-stops-confirmed-majority.md).
 
 **Tests** `test_returning_member_stops_rejoined_majority.py`, and `append_that_differs_from_an_applied_entry_is_not_acknowledged` in `nestsig-raft`.

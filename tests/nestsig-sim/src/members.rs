@@ -49,6 +49,9 @@ pub trait StoreMembers {
     /// Passes `heads` to [`RecordStore::report_witnessed_heads`](nestsig_store::RecordStore::report_witnessed_heads) of the member `index`.
     fn report_witnessed_heads(&self, index: usize, heads: Option<Heads>);
 
+    /// Passes `heads` to [`RecordStore::report_confirmed_heads`](nestsig_store::RecordStore::report_confirmed_heads) of the member `index`.
+    fn report_confirmed_heads(&self, index: usize, heads: Heads);
+
     /// Copies every disk at once, and returns the index of that snapshot. Snapshot 0 has empty disks.
     fn take_snapshot(&mut self) -> usize;
 
@@ -108,8 +111,10 @@ impl Simulation {
             let replica = self.processes[id].replica;
             let status =
                 self.processes[id].driver.as_ref().and_then(|driver| driver.get_store_status());
-            let heads = status.and_then(|status| status.find_latest_heads());
+            let heads = status.as_ref().and_then(|status| status.find_latest_heads());
             self.advance_members().report_witnessed_heads(replica, heads);
+            let confirmed = status.map(|status| status.confirmed).unwrap_or_default();
+            self.advance_members().report_confirmed_heads(replica, confirmed.heads);
             let readiness @ (is_ready, is_readable) = self.advance_members().get_readiness(replica);
             if self.get_adapter().readiness.insert(id, readiness) != Some(readiness) {
                 self.deliver_input(id, Input::SetStoreReady(is_ready));

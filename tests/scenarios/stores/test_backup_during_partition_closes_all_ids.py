@@ -9,7 +9,7 @@ operator backs up the running store, and reverts to that backup where the witnes
 import tomllib
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
 from support.concurrency import start_thread, wait_until
@@ -28,7 +28,6 @@ def insert_witness_proxies(config_path):
     return proxies
 
 
-@known_issue
 def test_backup_during_partition_closes_all_ids():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

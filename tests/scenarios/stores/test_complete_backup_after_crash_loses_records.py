@@ -10,7 +10,7 @@ the erasure.
 import re
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
 from support.concurrency import start_thread, wait_until
@@ -34,7 +34,6 @@ def start_erasure(cluster, coordinator, disk):
     require(wait_until(lambda: count_mentions() > initial_count, 5), "no erasure was written")
 
 
-@known_issue
 def test_complete_backup_after_crash_loses_records():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

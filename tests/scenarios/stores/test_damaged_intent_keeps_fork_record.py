@@ -13,7 +13,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command, run_setup_command
 from support.concurrency import wait_until
@@ -42,7 +42,6 @@ def damage_intent(store):
     path.write_bytes(content)
 
 
-@known_issue
 def test_damaged_intent_keeps_fork_record():
     with create_two_signer_cluster("--allow-counterparty", "--erasure-purge-delay-s", 3) as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -7,10 +7,9 @@ the remaining followers crashes and restarts, up to six times. With `--control`,
 answering.
 """
 
-from support.assertions import IS_CONTROL, known_issue
+from support.assertions import IS_CONTROL
 from support.raft_members import check_rejoin_without_silent_members
 
 
-@known_issue
 def test_follower_of_quorumless_leader_blocks_rejoin():
     check_rejoin_without_silent_members(5, 1 if IS_CONTROL else 2)

@@ -8,7 +8,7 @@ together with another follower.
 
 import itertools
 
-from support.assertions import IS_CONTROL, known_issue
+from support.assertions import IS_CONTROL
 from support.cluster import create_two_signer_cluster
 from support.raft_members import (
     block_connections,
@@ -17,7 +17,6 @@ from support.raft_members import (
 )
 
 
-@known_issue
 def test_follower_of_quorumless_leader_stays_ready():
     with create_two_signer_cluster("--coordinators", 5) as cluster:
         members = leader, observed, other, working, _ = restart_under_own_group_ids(cluster)

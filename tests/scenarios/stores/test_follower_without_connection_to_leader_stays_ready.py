@@ -6,7 +6,7 @@ that follower work. From 3 s later, the follower is observed for 12 s. With `--c
 firewall drops both directions.
 """
 
-from support.assertions import IS_CONTROL, known_issue
+from support.assertions import IS_CONTROL
 from support.cluster import create_two_signer_cluster
 from support.raft_members import (
     block_connections,
@@ -15,7 +15,6 @@ from support.raft_members import (
 )
 
 
-@known_issue
 def test_follower_without_connection_to_leader_stays_ready():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         leader, observed, working = restart_under_own_group_ids(cluster)

@@ -9,7 +9,7 @@ With `--control`, the first witness stays up until its site fails.
 import signal
 
 from support.api import can_sign, describe_answer
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.processes import read_metric, stop_process
@@ -21,7 +21,6 @@ from support.store_witnesses import (
 )
 
 
-@known_issue
 def test_lost_witness_file_waits_for_stopped_witness():
     with create_two_signer_cluster("--store-witnesses", 6) as cluster:
         [coordinator], witnesses = (

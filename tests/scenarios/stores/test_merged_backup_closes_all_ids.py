@@ -6,7 +6,7 @@ and back that up", and the operator does so. `--control` migrates a full backup 
 """
 
 from support.api import describe_answer, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.commands import run_setup_command
 from support.config import get_config_path
 from support.postgres import configure_store, start_cluster, start_server
@@ -15,7 +15,6 @@ from support.recovery import create_backup, recover_store
 from support.store_witnesses import start_processes
 
 
-@known_issue
 def test_merged_backup_closes_all_ids():
     with start_cluster() as (cluster, root, stack):
         [coordinator] = cluster.find_processes("coordinator")

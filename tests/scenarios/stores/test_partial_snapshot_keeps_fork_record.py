@@ -18,7 +18,7 @@ import pytest
 
 import nestsig
 from support.api import sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.concurrency import wait_until
 from support.config import copy_live_directory, get_store_directory, set_store_options
@@ -64,7 +64,6 @@ def wait_for_log_content(store, marker, timeout_s):
     require(wait_until(has_marker, timeout_s, 0.0005), f"the member did not receive {marker}")
 
 
-@known_issue
 def test_partial_snapshot_keeps_fork_record():
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members, witnesses = cluster.find_processes("coordinator"), find_store_witnesses(cluster)

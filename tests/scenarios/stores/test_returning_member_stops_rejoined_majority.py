@@ -14,7 +14,7 @@ import signal
 from pathlib import Path
 
 from support.api import is_signed
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
 from support.concurrency import start_thread, wait_until
@@ -103,7 +103,6 @@ def test_returning_member_stops_rejoined_majority() -> None:
             check_promise(repeat == answer, f"member {replica} answers {repeat}")
 
 
-@known_issue
 def test_resumed_member_makes_witnesses_refuse_idle_store() -> None:
     with create_two_signer_cluster("--coordinators", 3) as cluster:
         members = rejoin_with_old_disk(cluster, suspend_process)

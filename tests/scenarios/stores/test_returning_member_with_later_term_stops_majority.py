@@ -7,7 +7,7 @@ rejoin and confirm a session. Then member 2 returns. With `--control`, member 1 
 disk.
 """
 
-from support.assertions import known_issue, require
+from support.assertions import require
 from support.cluster import create_two_signer_cluster
 from support.processes import stop_process
 from support.raft_members import check_majority_survives_return, list_member_reports
@@ -19,7 +19,6 @@ MIN_TERM_INCREASE = 2 << 24
 MAX_RESTART_COUNT = 8
 
 
-@known_issue
 def test_returning_member_with_later_term_stops_majority():
     def read_term(member):
         return max(report["last_log_term"] or 0 for report in list_member_reports(member))

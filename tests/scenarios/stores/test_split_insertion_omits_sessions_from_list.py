@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import Cluster, write_topology
 from support.concurrency import start_thread
 from support.disk_faults import FaultyDisk
@@ -77,7 +77,6 @@ def run_round(cluster, disks, id_prefix):
     return session_ids
 
 
-@known_issue
 def test_split_insertion_omits_sessions_from_list():
     topology = write_topology(SIGNER_NAMES, {}, {"wide": SIGNER_NAMES, "t": SIGNER_NAMES[:2]})
     with Cluster(topology, "--allow-counterparty", "--coordinators", 3) as cluster:

@@ -43,7 +43,3 @@ def limit_bandwidth(member, megabits_per_second):
         f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1",
     ):
         subprocess.run(command.split(), check=True)
-
-
-def remove_bandwidth_limit():
-    subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)

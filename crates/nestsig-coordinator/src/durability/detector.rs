@@ -18,7 +18,7 @@ use nestsig_wire::machine::{Action, Event, Metric, StateMachine};
 use super::closure::is_closed;
 use super::history::History;
 use super::intent_log::{IntentLog, SentIntent};
-use super::invalidation::Invalidation;
+use super::invalidation::{DiscardedRecords, Invalidation};
 use super::operation::{Freshness, PendingResult, is_expired, omit_closed_keys};
 use super::recovery::{RecoveryEnd, begin_recovery, finish_recovery};
 use super::transitions::{Transitions, create_configuration};
@@ -34,7 +34,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// While a result has awaited the witnesses for this long, clients are told to use another coordinator.
 const STALL_DURATION: Duration = Duration::from_millis(500);
-/// Once a result has awaited them for this long, operations fail until a check passes.
+/// Likewise while the store has returned no snapshot for this long after the start of a check.
+const STORE_STALL_DURATION: Duration = Duration::from_millis(1500);
+/// Once a result has awaited the witnesses for this long, operations fail until a check passes.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A request that the driver must run on the record store. It passes the result to
@@ -138,6 +140,7 @@ pub(crate) struct RollbackDetector<Caller> {
     first_start: FirstStart,
     transitions: Transitions,
     intent_log: IntentLog,
+    discarded: DiscardedRecords,
     /// Whether a snapshot of the history's chain was fresh. An unchecked copy must not advance a lagging witness.
     may_propose: bool,
     /// The latest time in the ID of a record that a result had, here or at a witness.
@@ -152,6 +155,9 @@ pub(crate) struct RollbackDetector<Caller> {
     /// Whether a reply or a snapshot has arrived since `waiting` was last examined.
     has_news: bool,
     is_stalled: bool,
+    /// The start of the first check after the latest snapshot.
+    store_wait_started_at: Option<Instant>,
+    is_store_stalled: bool,
     next_check: Schedule,
     next_transition: Schedule,
 }
@@ -170,6 +176,7 @@ impl<Caller> RollbackDetector<Caller> {
             first_start: FirstStart::Allowed,
             transitions: Transitions::default(),
             intent_log: IntentLog::new(hash_parts("nestsig/intent-seed", &[&seed])),
+            discarded: DiscardedRecords::default(),
             may_propose: false,
             latest_id_time_ms: 0,
             latest_answer: Position::default(),
@@ -180,6 +187,8 @@ impl<Caller> RollbackDetector<Caller> {
             next_effect_id: 0,
             has_news: false,
             is_stalled: false,
+            store_wait_started_at: None,
+            is_store_stalled: false,
             next_check: Schedule::Due,
             next_transition: Schedule::Due,
         }
@@ -264,7 +273,7 @@ impl<Caller> RollbackDetector<Caller> {
 
     /// Returns whether operations are expected to succeed without a long wait.
     pub(crate) fn is_ready(&self) -> bool {
-        self.state == StoreState::Trusted && !self.is_stalled
+        self.state == StoreState::Trusted && !self.is_stalled && !self.is_store_stalled
     }
 
     pub(crate) fn get_settings(&self) -> Option<&Settings> {
@@ -294,8 +303,16 @@ impl<Caller> RollbackDetector<Caller> {
 
     pub(crate) fn get_status(&self) -> StoreStatus {
         let (answering_ids, configured_count) = self.links.list_configured_ids();
+        let quorum_size = compute_quorum_size(configured_count);
+        // While the store cannot be read, only equal replies show a confirmation.
+        let replies = || self.links.iterate_replies().map(|reply| &reply.checkpoint);
+        let agreed =
+            replies().find(|first| replies().filter(|other| other == first).count() >= quorum_size);
+        let confirmed = agreed.filter(|agreed| agreed.supersedes(self.history.get_confirmed()));
         StoreStatus {
-            has_configured_quorum: answering_ids.len() >= compute_quorum_size(configured_count),
+            confirmed: confirmed.unwrap_or(self.history.get_confirmed()).clone(),
+            has_configured_quorum: answering_ids.len() >= quorum_size,
+            discarded: self.discarded,
             state: self.state.clone(),
             is_loaded: self.history.is_loaded(),
             settings: self.history.get_settings().cloned(),
@@ -337,6 +354,8 @@ impl<Caller> RollbackDetector<Caller> {
         }
         let wait = self.find_oldest_wait().map_or(Duration::ZERO, |started_at| now - started_at);
         self.is_stalled = wait >= STALL_DURATION;
+        self.is_store_stalled =
+            self.store_wait_started_at.is_some_and(|time| now >= time + STORE_STALL_DURATION);
         if wait >= WITNESS_TIMEOUT {
             let mut cause = self.links.describe_witnesses(
                 self.get_own_settings().as_ref().map(|settings| &settings.witnesses),
@@ -360,6 +379,7 @@ impl<Caller> RollbackDetector<Caller> {
     ) {
         if self.next_check.is_due(now) {
             self.next_check = Schedule::Running;
+            self.store_wait_started_at.get_or_insert(now);
             let ask_index = self.links.get_next_request_index();
             let operation = StoreOperation::Read(Vec::new());
             self.queued.push_front(Operation::new(Purpose::Check, operation, ask_index));
@@ -413,6 +433,8 @@ impl<Caller> RollbackDetector<Caller> {
         let timeouts = [
             self.find_oldest_wait().map(|started_at| started_at + max_wait),
             check_at,
+            (self.store_wait_started_at.filter(|_| !self.is_store_stalled))
+                .map(|started_at| started_at + STORE_STALL_DURATION),
             self.links.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
@@ -501,7 +523,7 @@ impl<Caller> RollbackDetector<Caller> {
             (self.next_transition, self.has_news) = (Schedule::Due, true);
             return;
         }
-        match state.0.finish_operation(values) {
+        match state.0.finish_operation(values, &mut self.discarded) {
             Some(operation) => self.queue_transition_step(Purpose::Invalidation(state), operation),
             None => self.queue_transition(state.1),
         }
@@ -545,7 +567,8 @@ impl<Caller> RollbackDetector<Caller> {
             StoreOperation::Write(change) => {
                 let mut open_change;
                 (open_change, closed_indexes) = omit_closed_keys(change, self.get_closure());
-                intent = self.intent_log.prepend_intent(&mut open_change);
+                intent =
+                    self.intent_log.prepend_intent(&mut open_change, self.history.get_confirmed());
                 let branch = self.history.get_checkpoint().branch;
                 let is_caller = matches!(operation.purpose, Purpose::Caller(_));
                 let required =
@@ -572,8 +595,8 @@ impl<Caller> RollbackDetector<Caller> {
         }
         let (id, first_later_reply) = (self.next_effect_id, self.links.get_next_reply_index());
         self.next_effect_id += 1;
-        operation.intents.extend(intent);
         let has_intent = intent.is_some();
+        operation.intents.extend(intent);
         self.running.insert(
             id,
             RunningOperation { operation, since, first_later_reply, closed_indexes, has_intent },
@@ -612,6 +635,7 @@ impl<Caller> RollbackDetector<Caller> {
     ) {
         let RunningOperation { operation, since, first_later_reply, closed_indexes, has_intent } =
             running;
+        self.store_wait_started_at = None;
         snapshot.values.drain(..snapshot.values.len().min(has_intent.into()));
         if let Err(error) = ClusterVersion::check_settings(snapshot.settings.as_deref()) {
             self.set_state(now, StoreState::Unsupported(error));
@@ -750,7 +774,7 @@ impl<Caller> RollbackDetector<Caller> {
             Step::Repeat => self.queue_operation(waiting.operation),
             Step::Release => match waiting.operation.purpose {
                 Purpose::Caller(caller) => {
-                    self.intent_log.confirm_insertion(waiting.operation.intents.into_iter());
+                    self.intent_log.confirm_insertion(waiting.operation.intents);
                     self.finished.push_back((caller, Ok(waiting.result.into_values())))
                 }
                 Purpose::Check | Purpose::Transition | Purpose::Invalidation(_) => {

@@ -35,6 +35,10 @@ impl History {
         &self.checkpoint
     }
 
+    pub(super) fn get_chain(&self) -> &Chain {
+        &self.chain
+    }
+
     pub(super) fn get_confirmed(&self) -> &Checkpoint {
         &self.confirmed
     }

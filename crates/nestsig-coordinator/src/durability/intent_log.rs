@@ -1,35 +1,35 @@
 //! Writes, acknowledges and deletes [write intents](super::intents). See `journal/store-write-intents.md`.
+//!
+//! An intent has a higher key than those that it acknowledges, and a deletion takes the lowest keys of one scan.
+//! So no state of the store has an intent without the acknowledgement that it once had.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use nestsig_store::{Change, Horizon, INTENT_KEY_PREFIX, Values};
+use nestsig_chain::Checkpoint;
+use nestsig_store::{Change, Horizon, INTENT_KEY_PREFIX, SCAN_PAGE_KEYS, Values};
 
 use super::StoreOperation;
 use super::closure::parse_client_id;
-use super::intents::{Intent, IntentId, Page, encode_intent_key, hash_value};
+use super::intents::{
+    Intent, IntentId, MAX_ACKNOWLEDGEMENT_COUNT, Page, encode_intent_key, hash_value,
+};
 
-/// This many confirmed intents are worth a commit that deletes them.
-const DELETION_BATCH_SIZE: usize = 1024;
-/// Further confirmed intents wait for a later scan.
-const MAX_CONFIRMED_COUNT: usize = 16 * DELETION_BATCH_SIZE;
-/// With the longest IDs of a full batch, an intent stays below the limit of a value.
-const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 /// While the store changes, it is searched this often for the intents of stopped and idle coordinators.
 const SCAN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An intent that this coordinator has sent to the store.
-#[derive(Clone, Copy)]
 pub(super) struct SentIntent {
     id: IntentId,
-    /// What [`IntentLog::acknowledged_count`] reaches once it is confirmed.
-    acknowledged_count: usize,
+    acknowledged_ids: Vec<IntentId>,
 }
 
-/// The operation of an [`IntentLog`] that is in progress.
+/// The operation of an [`IntentLog`] that is in progress. A read confirms the intents of a page.
 enum LogStep {
-    Scan,
-    Confirm(Page),
+    SearchScan,
+    SearchRead(Page),
+    DeletionScan,
+    DeletionRead(Page),
     Delete,
 }
 
@@ -37,16 +37,16 @@ enum LogStep {
 pub(super) struct IntentLog {
     seed: [u8; 32],
     intent_count: u64,
-    /// The confirmed intents that have yet to be deleted.
-    confirmed_ids: BTreeSet<IntentId>,
-    /// The confirmed intents that each new one acknowledges, until one of those is confirmed.
-    unacknowledged_ids: VecDeque<IntentId>,
-    /// The number of IDs that have left `unacknowledged_ids`.
-    acknowledged_count: usize,
+    /// This process's confirmed intents. Each new one acknowledges them, until one of those is confirmed.
+    own_ids: BTreeSet<IntentId>,
+    /// The same for the confirmed intents that the last search has found without an acknowledgement.
+    found_ids: BTreeSet<IntentId>,
+    /// The intents of the last scan, and this process's later ones.
+    stored_count: usize,
     /// A deletion only follows an insertion, so an idle or full store gets no write.
     is_deletion_due: bool,
-    /// When the last scan began, and the store's commit count at that time.
-    last_scan: Option<(Instant, u64)>,
+    /// When the last search began, and the store's commit count at that time.
+    last_search: Option<(Instant, u64)>,
     step: Option<LogStep>,
 }
 
@@ -55,17 +55,21 @@ impl IntentLog {
         Self {
             seed,
             intent_count: 0,
-            confirmed_ids: BTreeSet::new(),
-            unacknowledged_ids: VecDeque::new(),
-            acknowledged_count: 0,
+            own_ids: BTreeSet::new(),
+            found_ids: BTreeSet::new(),
+            stored_count: 0,
             is_deletion_due: false,
-            last_scan: None,
+            last_search: None,
             step: None,
         }
     }
 
-    /// Prepends an intent to `change` if that needs one.
-    pub(super) fn prepend_intent(&mut self, change: &mut Change) -> Option<SentIntent> {
+    /// Prepends an intent to `change` if that needs one. `confirmed` is the latest confirmed checkpoint.
+    pub(super) fn prepend_intent(
+        &mut self,
+        change: &mut Change,
+        confirmed: &Checkpoint,
+    ) -> Option<SentIntent> {
         let Change::Insert(entries) = change else { return None };
         let listed = entries.iter().filter(|entry| parse_client_id(&entry.key).is_some());
         let records =
@@ -73,33 +77,27 @@ impl IntentLog {
         if records.is_empty() {
             return None;
         }
-        let acknowledged_ids =
-            Vec::from_iter(self.unacknowledged_ids.iter().take(MAX_ACKNOWLEDGEMENT_COUNT).copied());
-        let acknowledged_count = self.acknowledged_count + acknowledged_ids.len();
+        let unacknowledged_ids = self.own_ids.iter().chain(&self.found_ids).copied();
+        let acknowledged_ids = unacknowledged_ids.take(MAX_ACKNOWLEDGEMENT_COUNT).collect();
         let intent = Intent { records, acknowledged_ids };
         self.intent_count += 1;
-        let (id, entry) =
-            intent.encode_entry(&[&self.seed[..], &self.intent_count.to_be_bytes()].concat());
+        let nonce = [&self.seed[..], &self.intent_count.to_be_bytes()].concat();
+        let (id, entry) = intent.encode_entry(confirmed, &nonce);
         entries.insert(0, entry);
-        Some(SentIntent { id, acknowledged_count })
+        Some(SentIntent { id, acknowledged_ids: intent.acknowledged_ids })
     }
 
-    /// Takes the intents of an insertion that a quorum has confirmed.
-    pub(super) fn confirm_insertion(&mut self, intents: impl Iterator<Item = SentIntent>) {
-        for SentIntent { id, acknowledged_count } in intents {
-            self.remove_unacknowledged(acknowledged_count.saturating_sub(self.acknowledged_count));
-            self.confirm_intent(id);
-            self.is_deletion_due |= self.confirmed_ids.len() >= DELETION_BATCH_SIZE;
+    /// Takes the intent of each run of an insertion that a quorum has confirmed.
+    pub(super) fn confirm_insertion(&mut self, intents: Vec<SentIntent>) {
+        // An earlier run may not have reached this store.
+        for id in intents.last().iter().flat_map(|intent| &intent.acknowledged_ids) {
+            self.own_ids.remove(id);
+            self.found_ids.remove(id);
         }
-    }
-
-    fn remove_unacknowledged(&mut self, count: usize) {
-        self.acknowledged_count += self.unacknowledged_ids.drain(..count).len();
-    }
-
-    fn confirm_intent(&mut self, id: IntentId) {
-        if self.confirmed_ids.len() < MAX_CONFIRMED_COUNT {
-            self.unacknowledged_ids.extend(self.confirmed_ids.insert(id).then_some(id));
+        for SentIntent { id, .. } in intents {
+            self.own_ids.insert(id);
+            self.stored_count += 1;
+            self.is_deletion_due |= self.stored_count >= SCAN_PAGE_KEYS;
         }
     }
 
@@ -112,49 +110,69 @@ impl IntentLog {
         if self.step.is_some() {
             return None;
         }
-        if std::mem::take(&mut self.is_deletion_due) {
-            self.step = Some(LogStep::Delete);
-            let excess_count =
-                self.unacknowledged_ids.len().saturating_sub(MAX_ACKNOWLEDGEMENT_COUNT);
-            self.remove_unacknowledged(excess_count);
-            let keys =
-                std::mem::take(&mut self.confirmed_ids).iter().map(encode_intent_key).collect();
-            return Some(StoreOperation::Write(Change::Expire {
-                horizon: Horizon::default(),
-                keys,
-            }));
-        }
-        if (self.last_scan)
-            .is_some_and(|(time, count)| count == commit_count || now < time + SCAN_INTERVAL)
-        {
+        let is_search_due = (self.last_search)
+            .is_none_or(|(time, count)| count != commit_count && now >= time + SCAN_INTERVAL);
+        if is_search_due {
+            self.found_ids.clear();
+            (self.last_search, self.step) = (Some((now, commit_count)), Some(LogStep::SearchScan));
+        } else if std::mem::take(&mut self.is_deletion_due) {
+            self.step = Some(LogStep::DeletionScan);
+        } else {
             return None;
         }
-        (self.last_scan, self.step) = (Some((now, commit_count)), Some(LogStep::Scan));
+        self.stored_count = 0;
         Some(StoreOperation::Scan(INTENT_KEY_PREFIX.into()))
     }
 
     /// Takes the result of its operation, or `None` after a failure, and returns the operation that follows.
     pub(super) fn finish_operation(&mut self, values: Option<Values>) -> Option<StoreOperation> {
-        let (step, values) = self.step.take().zip(values)?;
-        let next_key = match step {
-            LogStep::Delete => None,
-            LogStep::Scan => {
-                let mut page = Page::parse_keys(&values);
-                page.ids.retain(|id| !self.confirmed_ids.contains(id));
-                if !page.ids.is_empty() {
-                    let read = page.create_read();
-                    self.step = Some(LogStep::Confirm(page));
-                    return Some(read);
-                }
-                page.next_key
+        let step = self.step.take()?;
+        let Some(values) = values else {
+            (self.stored_count, self.is_deletion_due) = (0, false);
+            return None;
+        };
+        let (operation, next_step) = match step {
+            LogStep::SearchScan => {
+                let page = self.count_page(&values);
+                (!page.ids.is_empty()).then(|| (page.create_read(), LogStep::SearchRead(page)))?
             }
-            LogStep::Confirm(page) => {
-                let stored = page.ids.into_iter().zip(values).filter(|(_, value)| value.is_some());
-                stored.for_each(|(id, _)| self.confirm_intent(id));
-                page.next_key
+            LogStep::SearchRead(page) => {
+                self.record_found_intents(page.ids, values);
+                (StoreOperation::Scan(page.next_key?), LogStep::SearchScan)
             }
-        }?;
-        self.step = Some(LogStep::Scan);
-        Some(StoreOperation::Scan(next_key))
+            LogStep::DeletionScan => {
+                let page = self.count_page(&values);
+                let is_full = page.next_key.is_some();
+                is_full.then(|| (page.create_read(), LogStep::DeletionRead(page)))?
+            }
+            LogStep::DeletionRead(page) => {
+                let stored = page.ids.iter().zip(values).filter(|(_, value)| value.is_some());
+                let keys = Vec::from_iter(stored.map(|(id, _)| encode_intent_key(id)));
+                let keys = Some(keys).filter(|keys| !keys.is_empty())?;
+                let deletion = Change::Expire { horizon: Horizon::default(), keys };
+                (StoreOperation::Write(deletion), LogStep::Delete)
+            }
+            LogStep::Delete => return None,
+        };
+        self.step = Some(next_step);
+        Some(operation)
+    }
+
+    fn count_page(&mut self, keys: &Values) -> Page {
+        let page = Page::parse_keys(keys);
+        self.stored_count += page.ids.len();
+        page
+    }
+
+    /// `ids` ascend, so an acknowledgement counts only if it will be deleted after its intent. Those of release
+    /// ceed05a4 have random keys.
+    fn record_found_intents(&mut self, ids: Vec<IntentId>, values: Values) {
+        for (id, value) in ids.into_iter().zip(values) {
+            let Some(value) = value else { continue };
+            for intent in Intent::decode_value(value).iter() {
+                intent.acknowledged_ids.iter().for_each(|id| _ = self.found_ids.remove(id));
+            }
+            self.found_ids.extend(Some(id).filter(|id| !self.own_ids.contains(id)));
+        }
     }
 }

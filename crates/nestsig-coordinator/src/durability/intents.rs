@@ -5,6 +5,7 @@
 //! confirmed. A record that an unacknowledged intent lists may never have been confirmed.
 
 use bytes::{BufMut, Bytes, BytesMut};
+use nestsig_chain::Checkpoint;
 use nestsig_records::records::put_list;
 use nestsig_signer_core::hash::hash_parts;
 use nestsig_store::{Entry, INTENT_KEY_PREFIX, MAX_KEY_BYTES, SCAN_PAGE_KEYS, Values};
@@ -13,8 +14,11 @@ use nestsig_wire::{DecodeError, Reader, put_bytes};
 use super::StoreOperation;
 
 const FORMAT_VERSION: u8 = 1;
+/// The most intents that one acknowledges. Further ones wait for the next.
+pub(super) const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 
-/// The end of an intent's key.
+/// The end of an intent's key: the byte 0xff, the big-endian branch (2 bytes) and commit count (6) that its writer
+/// knew to be confirmed, and a hash (7). Those of release ceed05a4 are hashes, and so mostly lower.
 pub(super) type IntentId = [u8; 16];
 
 /// Tells the value of an insertion from one that its key already had.
@@ -40,7 +44,7 @@ pub(super) struct Intent {
 
 impl Intent {
     /// Returns its ID and its record. The ID depends on the content too, since a clone repeats `nonce`.
-    pub(super) fn encode_entry(&self, nonce: &[u8]) -> (IntentId, Entry) {
+    pub(super) fn encode_entry(&self, confirmed: &Checkpoint, nonce: &[u8]) -> (IntentId, Entry) {
         let mut buffer = BytesMut::new();
         buffer.put_u8(FORMAT_VERSION);
         put_list(&mut buffer, &self.records, |(key, hash), buffer| {
@@ -49,7 +53,10 @@ impl Intent {
         });
         put_list(&mut buffer, &self.acknowledged_ids, |id, buffer| buffer.put_slice(id));
         let hash = hash_parts("nestsig/intent-id", &[nonce, &buffer]);
-        let id = std::array::from_fn(|index| hash[index]);
+        let branch = u16::try_from(confirmed.branch).unwrap_or(u16::MAX).to_be_bytes();
+        let commit_count = confirmed.heads.count_commits().to_be_bytes();
+        let bytes = [&[0xff], &branch[..], &commit_count[2..], &hash].concat();
+        let id = std::array::from_fn(|index| bytes[index]);
         (id, Entry::new(encode_intent_key(&id), buffer))
     }
 

@@ -6,12 +6,21 @@ use bytes::Bytes;
 use nestsig_chain::Closure;
 use nestsig_store::{Change, Entry, INTENT_KEY_PREFIX, UNREADABLE_VALUE, Values};
 
-use super::closure::is_closed;
+use super::closure::{is_closed, parse_id_time_ms};
 use super::intents::{Intent, IntentId, Page, ValueHash, hash_value};
 use super::{EXPIRED_VALUE, StoreOperation};
 
 /// The most suspect records in one operation.
 const MAX_INVALIDATION_COUNT: usize = 1024;
+
+/// The records that a recovery has discarded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiscardedRecords {
+    /// Their number.
+    pub count: usize,
+    /// The earliest Unix time in one of their IDs, if one ends in a UUIDv7.
+    pub earliest_id_time_ms: Option<u64>,
+}
 
 /// The operation of an [`Invalidation`] that is in progress.
 enum InvalidationStep {
@@ -45,7 +54,11 @@ impl Invalidation {
     }
 
     /// Takes the result of its operation, and returns the next one unless it has ended.
-    pub(super) fn finish_operation(&mut self, values: Values) -> Option<StoreOperation> {
+    pub(super) fn finish_operation(
+        &mut self,
+        values: Values,
+        discarded: &mut DiscardedRecords,
+    ) -> Option<StoreOperation> {
         match std::mem::replace(&mut self.step, InvalidationStep::Overwrite) {
             InvalidationStep::Scan => {
                 let page = Page::parse_keys(&values);
@@ -80,6 +93,10 @@ impl Invalidation {
                         record_count = entries.len(),
                         "discarding the records that this copy may never have confirmed"
                     );
+                    let id_times = entries.iter().filter_map(|entry| parse_id_time_ms(&entry.key));
+                    discarded.earliest_id_time_ms =
+                        id_times.chain(discarded.earliest_id_time_ms).min();
+                    discarded.count += entries.len();
                     return Some(StoreOperation::Write(Change::Erase(entries)));
                 }
             }

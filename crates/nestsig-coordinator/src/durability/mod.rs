@@ -19,7 +19,8 @@
 //! | A store's first start | The store lists the configured witnesses. All must answer, and none may know its name. |
 //! | A witness was down, or restored | It catches up with its first request. |
 //! | A witness's file is lost or damaged | It votes again once a quorum of the others has admitted it. A backup from before two such losses needs `--replace-witnesses`. |
-//! | `store.witnesses` changes | Once all new ones answer, the coordinator installs the list, with a quorum of the old one. Running coordinators follow, at its addresses. |
+//! | `store.witnesses` changes | Once all new ones answer, the coordinator installs the list, with a quorum of each list. Running coordinators follow, at its addresses. |
+//! | The store answers no read | The coordinator is not ready after at most 2.5 s. |
 //! | Two copies split the witnesses two against two | Both stop until `store recover`. |
 //! | A failover loses a commit that two witnesses hold | The store is refused, whether or not that commit was answered. |
 //! | The coordinator's name or `store.name` changes | The witnesses have no evidence, so the store needs `store recover --replace-witnesses`, which closes the earlier IDs. |
@@ -43,6 +44,7 @@ mod witness_links;
 pub use config::{FirstStart, StoreWitnessAddress, StoreWitnessConfig};
 pub(crate) use detector::RollbackDetector;
 pub use detector::StoreEffect;
+pub use invalidation::DiscardedRecords;
 pub use operation::{EXPIRED_VALUE, StoreOperation, StoreResult};
 pub use recovery::RecoveryOptions;
 pub use status::{StoreState, StoreStatus};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nestsig_chain::{
-    Checkpoint, Closure, Heads, ListVersion, Origin, Phase, Reply, Settings, WitnessList,
+    Chain, Checkpoint, Closure, Heads, ListVersion, Origin, Phase, Reply, Settings, WitnessList,
     compute_quorum_size,
 };
 use nestsig_store::Configuration;
@@ -49,7 +49,25 @@ pub(super) fn begin_recovery(
     let knows_store = |id: &_| links.has_reply(id, |reply| !reply.checkpoint.heads.is_empty());
     let has_evidence = !options.replaces_witnesses && witnesses.has_quorum(knows_store);
     let heads = history.get_checkpoint().heads.clone();
-    let mut origin = stored.find_origin(heads.clone());
+    let mut origin = stored.find_origin(history.get_chain());
+    if !has_evidence {
+        origin.chain = Chain::default();
+    }
+    // A witness that an interrupted recovery has moved names its earlier checkpoint as `replaced`.
+    let is_in_chain = |reply: &Reply| {
+        has_ancestor(&origin, &reply.checkpoint)
+            || has_ancestor(&origin, &reply.replaced) && history.contains(&reply.checkpoint)
+    };
+    if origin.lacks_intents
+        && !origin.is_confirmed
+        && !witnesses.has_quorum(|id| links.has_reply(id, is_in_chain))
+    {
+        return Err(
+            "this copy lacks write intents, and the witnesses cannot show that it is no fork, so its records \
+             may contradict earlier answers; restore a complete backup, or a new one of the latest store"
+                .into(),
+        );
+    }
     if !(is_own_store && has_evidence) {
         origin.checkpoint = Checkpoint::default();
     }
@@ -83,6 +101,11 @@ pub(super) fn begin_recovery(
         settings: settings.to_value(),
         first_kept: Heads::default(),
     })
+}
+
+/// Returns whether a witness's `checkpoint` is `origin`, or precedes it.
+fn has_ancestor(origin: &Origin, checkpoint: &Checkpoint) -> bool {
+    !checkpoint.heads.is_empty() && origin.chain.contains(&checkpoint.heads)
 }
 
 /// Applies `options` to the `closure` of an earlier recovery. Its prefixes stay open, since nothing may be lost.
@@ -165,17 +188,18 @@ pub(super) fn finish_recovery(
     let Phase::Recovering { origin, closure, is_cutoff_fixed } = &settings.phase else {
         return None;
     };
-    let Origin { checkpoint: origin, fingerprint, is_confirmed } = origin;
+    let is_ancestor = |reply: &Reply| has_ancestor(origin, &reply.replaced);
+    let Origin { checkpoint: origin, fingerprint, is_confirmed, lacks_intents, .. } = origin;
     let has_quorum = |predicate: &dyn Fn(&Reply) -> bool| {
         let is_vote =
             |reply: &Reply| reply.checkpoint.branch == settings.branch && predicate(reply);
         settings.witnesses.has_quorum(|id| links.has_reply(id, is_vote))
     };
-    let is_in_origin = |Reply { replaced, .. }: &Reply| {
+    let is_in_origin = |reply @ Reply { replaced, .. }: &Reply| {
         replaced == origin
             || replaced.branch == origin.branch
                 && origin.heads.dominates(&replaced.heads)
-                && history.has_links(&replaced.heads)
+                && (is_ancestor(reply) || history.has_links(&replaced.heads))
     };
     // The recovery that began the origin's branch has covered every answer of the earlier branches.
     let precedes_origin = |Reply { replaced, latest_answer, .. }: &Reply| {
@@ -195,6 +219,11 @@ pub(super) fn finish_recovery(
     let is_lossless = !origin.heads.is_empty()
         && (has_quorum(&|reply| is_in_origin(reply) || precedes_origin(reply))
             || has_quorum(&|reply| has_no_later_answer(reply) || precedes_origin(reply)));
+    // A damaged copy lacks records, but no other copy has answered if it has all that the witnesses hold.
+    let may_be_fork = !is_lossless && !is_confirmed && !has_quorum(&is_ancestor);
+    if may_be_fork && *lacks_intents {
+        return None;
+    }
     let voter_replies =
         links.iterate_replies().filter(|reply| settings.witnesses.contains(&reply.witness_id));
     let id_times = voter_replies.map(|reply| reply.latest_id_time_ms).filter(|_| !is_cutoff_fixed);
@@ -209,7 +238,7 @@ pub(super) fn finish_recovery(
         .all(|list| list.has_quorum(|id| links.has_reply(id, is_fenced)));
     let version = ListVersion { branch: settings.branch, index: 0 };
     (are_lists_fenced && has_quorum(&|reply| reply.origin == *fingerprint)).then(|| RecoveryEnd {
-        fork_closure: (!is_lossless && !is_confirmed).then(|| closure.clone()),
+        fork_closure: may_be_fork.then(|| closure.clone()),
         settings: Settings {
             witnesses: WitnessList { version, ..settings.witnesses.clone() },
             base: history.get_confirmed().heads.clone(),

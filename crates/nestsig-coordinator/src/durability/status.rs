@@ -5,6 +5,8 @@ use std::sync::Arc;
 use nestsig_chain::{Checkpoint, Heads, Settings, UnsupportedVersion, WitnessId};
 use nestsig_store::Horizon;
 
+use super::DiscardedRecords;
+
 /// Whether the store's answers count.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum StoreState {
@@ -53,6 +55,10 @@ pub struct StoreStatus {
     pub witnessed: Vec<Checkpoint>,
     /// The authors of `witnessed`, in the same order.
     pub witness_ids: Vec<WitnessId>,
+    /// The latest checkpoint that a quorum of the witnesses is known to have held.
+    pub confirmed: Checkpoint,
+    /// What this process's recoveries have discarded.
+    pub discarded: DiscardedRecords,
     /// Whether a quorum of the configured witnesses is connected and has replied.
     pub has_configured_quorum: bool,
 }

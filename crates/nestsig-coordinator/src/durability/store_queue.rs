@@ -10,13 +10,19 @@ use nestsig_records::loss_paths::{find_path_key, join_loss};
 use nestsig_records::records::{
     ConsumptionRecord, StoredRecord, decode_record, encode_key, encode_record,
 };
-use nestsig_store::{Change, Entry, UNREADABLE_VALUE};
+use nestsig_store::{Change, Entry, MAX_ATOMIC_BYTES, MAX_ATOMIC_ENTRIES, UNREADABLE_VALUE};
 
+use super::intents::{IntentId, MAX_ACKNOWLEDGEMENT_COUNT};
 use super::{EXPIRED_VALUE, StoreOperation, StoreResult};
 
-/// The most requests in one operation. With a write intent and the history's entries, they fit in one
-/// Raft operation, and so in one commit.
-const MAX_BATCH_SIZE: usize = 1023 - nestsig_records::history::MAX_ADDED_ENTRY_COUNT;
+/// The most requests in one operation. With a write intent and the history's entries, they are one commit.
+const MAX_BATCH_SIZE: usize =
+    MAX_ATOMIC_ENTRIES - 1 - nestsig_records::history::MAX_ADDED_ENTRY_COUNT;
+/// The same limit in bytes. It leaves room for the acknowledgements, and for the keys and headers of those entries.
+const MAX_BATCH_BYTES: usize =
+    MAX_ATOMIC_BYTES - MAX_ACKNOWLEDGEMENT_COUNT * size_of::<IntentId>() - 1024;
+/// The write intent and the history's batch each list a record with its key and at most this many bytes.
+const LISTING_OVERHEAD_BYTES: usize = 16;
 /// This many [`StoreRequest::Shrink`] are worth a write of their own.
 const MAX_SHRINKING_COUNT: usize = 64;
 
@@ -258,7 +264,14 @@ impl StoreQueue {
 }
 
 fn take_entries(items: &mut Vec<(Requester, Bytes, Bytes)>) -> Option<(Vec<Entry>, Requesters)> {
-    let count = Some(items.len().min(MAX_BATCH_SIZE)).filter(|count| *count > 0)?;
+    let mut byte_count = 0;
+    let fitting = items.iter().take(MAX_BATCH_SIZE).take_while(|(_, key, value)| {
+        let is_first = byte_count == 0;
+        byte_count += Entry::new(key.clone(), value.clone()).count_bytes()
+            + 2 * (key.len() + LISTING_OVERHEAD_BYTES);
+        is_first || byte_count <= MAX_BATCH_BYTES
+    });
+    let count = Some(fitting.count()).filter(|count| *count > 0)?;
     let (requesters, entries) = items
         .drain(..count)
         .map(|(requester, key, value)| ((requester, key.clone()), Entry { key, value }))
@@ -286,6 +299,7 @@ fn create_store_error(cause: &str) -> CallError {
 mod tests {
     use nestsig_records::records::{Consumption, ReservationRecord};
 
+    use super::super::intents::Intent;
     use super::*;
 
     /// Returns the reply to the insertion of a second claim, after the read of its expired reservation has `result`.
@@ -304,6 +318,32 @@ mod tests {
         let (_, reply) = queue.handle_result(requesters, result, |_| true).remove(0);
         let stored = reply.decode_write::<ConsumptionRecord>();
         stored.map(|record| record.consumption).map_err(|error| error.code)
+    }
+
+    #[test]
+    fn insertion_is_one_commit_with_its_intent_and_its_history() {
+        for (id_length, value_length) in [(128, 300), (10, 5000), (10, 200_000)] {
+            let mut queue = StoreQueue::default();
+            for index in 0..1000 {
+                let key = format!("s{index:0id_length$}").into();
+                queue.push_request(index, StoreRequest::Insert(key, vec![0; value_length].into()));
+            }
+            let mut entry_count = 0;
+            while let Some((StoreOperation::Write(Change::Insert(entries)), _)) =
+                queue.pop_operation(false)
+            {
+                let records = entries.iter().map(|entry| (entry.key.clone(), [0; _])).collect();
+                let acknowledged_ids = vec![[0; _]; MAX_ACKNOWLEDGEMENT_COUNT];
+                let (_, intent) =
+                    Intent { records, acknowledged_ids }.encode_entry(&Default::default(), &[]);
+                let history_bytes = 512 + entries.len() * (10 + id_length);
+                let byte_count: usize =
+                    entries.iter().chain([&intent]).map(Entry::count_bytes).sum();
+                assert!(byte_count + history_bytes <= MAX_ATOMIC_BYTES, "{byte_count} bytes");
+                entry_count += entries.len();
+            }
+            assert_eq!(entry_count, 1000);
+        }
     }
 
     #[test]

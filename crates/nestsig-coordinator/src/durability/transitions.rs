@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use nestsig_chain::{Heads, ListVersion, Settings, WitnessId, WitnessList};
+use nestsig_chain::{Heads, ListVersion, Settings, WitnessId, WitnessList, compute_quorum_size};
 use nestsig_store::Configuration;
 
 use super::history::History;
@@ -15,7 +15,7 @@ const BASE_INTERVAL_COMMITS: u64 = 4096;
 /// Decides which settings follow the present ones.
 #[derive(Default)]
 pub(super) struct Transitions {
-    /// The configured witnesses, as of the last time that all of them answered.
+    /// The configured witnesses, as of the last time that each of them answered or was listed.
     configured_ids: BTreeSet<WitnessId>,
     /// Whether the store has yet to list them. Each list is installed once, so that coordinators with
     /// different configurations do not take turns.
@@ -51,9 +51,11 @@ impl Transitions {
         history: &History,
         links: &WitnessLinks,
     ) -> Option<Configuration> {
-        let (ids, configured_count) = links.list_configured_ids();
-        let do_all_answer = ids.len() == configured_count;
-        if do_all_answer && ids != self.configured_ids {
+        let (mut ids, configured_count) = links.list_configured_ids();
+        let has_quorum = ids.len() >= compute_quorum_size(configured_count);
+        ids.extend(links.list_silent_voters(settings));
+        let is_list_known = has_quorum && ids.len() == configured_count;
+        if is_list_known && ids != self.configured_ids {
             (self.configured_ids, self.is_list_pending) = (ids, true);
         }
         let WitnessList { current, next, version } = &settings.witnesses;
@@ -70,7 +72,7 @@ impl Transitions {
         let next_settings = if let Some(next) = next {
             replace_list(next, None)
         } else if self.is_list_pending
-            && do_all_answer
+            && is_list_known
             && settings.witnesses.has_quorum(|id| links.has_reply(id, |_| true))
         {
             replace_list(current, Some(self.configured_ids.clone()))

@@ -151,16 +151,18 @@ impl WitnessLinks {
         }
     }
 
-    /// Dials the voters that another coordinator has added to `settings`. A connected witness must list them
+    /// Dials the voters of `settings` that the configuration lacks. A connected witness must list them
     /// too, so that an older copy cannot lead to witnesses that were replaced.
     pub(super) fn follow_list(&mut self, settings: &Settings) {
-        if settings.witnesses.version.index == 0 {
-            return;
-        }
+        // The configuration may have a later address for a witness of a branch's first list.
+        let is_first_list = settings.witnesses.version.index == 0;
         self.followed_ids.retain(|id| settings.witnesses.contains(id));
         for (&id, address) in &settings.addresses {
-            let has_link =
-                |witness: &Witness| witness.id == Some(id) || witness.address == *address;
+            let has_link = |witness: &Witness| {
+                witness.id == Some(id)
+                    || witness.address == *address
+                    || is_first_list && witness.address.name == address.name
+            };
             if !self.witnesses.values().any(has_link)
                 && self.iterate_replies().any(|reply| reply.witnesses.contains(&id))
                 && self.followed_ids.insert(id)
@@ -310,6 +312,20 @@ impl WitnessLinks {
         let configured = || self.witnesses.values().filter(|witness| witness.is_configured);
         let replies = configured().filter_map(|witness| witness.last_reply.as_ref());
         (replies.map(|reply| reply.witness_id).collect(), configured().count())
+    }
+
+    /// Yields the ID under which `settings` last lists each configured witness that does not answer.
+    pub(super) fn list_silent_voters(
+        &self,
+        settings: &Settings,
+    ) -> impl Iterator<Item = WitnessId> {
+        let voters = settings.witnesses.next.as_ref().unwrap_or(&settings.witnesses.current);
+        let witnesses = self.witnesses.values();
+        let silent =
+            witnesses.filter(|witness| witness.is_configured && witness.last_reply.is_none());
+        silent.filter_map(move |witness| {
+            voters.iter().copied().find(|id| settings.addresses.get(id) == Some(&witness.address))
+        })
     }
 
     /// Describes each witness, for an error message.

@@ -29,6 +29,8 @@ pub(crate) struct Cluster {
     pub(crate) cloned_store: Option<MemoryStore>,
     /// Whether `cloned_store` replaces `store` just before a deletion.
     pub(crate) fails_over_at_deletion: bool,
+    /// Selects the requests that the store fails.
+    pub(crate) is_failing: fn(&StoreRequest) -> bool,
     /// The witnesses whose frames are lost.
     pub(crate) silent_indexes: BTreeSet<u8>,
     pub(crate) witness_request_count: usize,
@@ -42,6 +44,10 @@ pub(crate) struct Cluster {
 /// Returns the key of a session whose ID is a UUIDv7 with `time_ms`.
 pub(crate) fn create_key(time_ms: u64) -> Bytes {
     format!("s00000000-{time_ms:04x}-7000-8000-000000000000").into()
+}
+
+pub(crate) fn is_deletion(request: &StoreRequest) -> bool {
+    matches!(request, StoreRequest::Write(Write { change: Change::Expire { .. }, .. }))
 }
 
 fn create_addresses(indexes: &[u8]) -> Vec<StoreWitnessAddress> {
@@ -81,6 +87,7 @@ impl Cluster {
             stale_store: None,
             cloned_store: None,
             fails_over_at_deletion: false,
+            is_failing: |_| false,
             silent_indexes: BTreeSet::new(),
             witness_request_count: 0,
             witnesses: BTreeMap::new(),
@@ -205,13 +212,14 @@ impl Cluster {
     fn execute_action(&mut self, action: Action<Coordinator>) {
         match action {
             Action::RunJob(job) => job(self.now)(&mut self.coordinator, self.now),
+            Action::Effect(StoreEffect { id, request }) if (self.is_failing)(&request) => {
+                let error = StoreError::Unavailable("injected failure".into());
+                self.coordinator.finish_store_request(self.now, id, Err(error));
+            }
             Action::Effect(StoreEffect { id, request }) => {
-                let is_deletion = matches!(
-                    request,
-                    StoreRequest::Write(Write { change: Change::Expire { .. }, .. })
-                );
-                if let Some(store) =
-                    self.cloned_store.take_if(|_| is_deletion && self.fails_over_at_deletion)
+                if let Some(store) = self
+                    .cloned_store
+                    .take_if(|_| is_deletion(&request) && self.fails_over_at_deletion)
                 {
                     self.store = store;
                 }

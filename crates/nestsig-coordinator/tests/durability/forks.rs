@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use nestsig_chain::BackupEvidence;
 use nestsig_coordinator::{EXPIRED_VALUE, RecoveryOptions};
 use nestsig_records::call::{Call, ErrorCode};
 use nestsig_store::INTENT_KEY_PREFIX;
 use nestsig_store::testing::MemoryStore;
 
-use crate::cluster::{Cluster, create_key};
+use crate::cluster::{Cluster, create_key, is_deletion};
 use crate::recovery::{declare_repeated_erasures, encode_signed_record, recover_store};
 
 /// Records `values[0]` under `key`, and leaves the cluster on a fork that has `values[1]`.
@@ -121,7 +122,7 @@ fn intent_that_a_clone_has_repeated_is_not_acknowledged_on_its_store() {
 #[test]
 fn intent_that_a_clone_has_repeated_is_not_deleted_on_its_store() {
     let (cluster, key) = (&mut Cluster::start(1), create_key(1));
-    (2..1024).for_each(|time_ms| _ = cluster.insert_value(&create_key(time_ms), "value").unwrap());
+    (2..512).for_each(|time_ms| _ = cluster.insert_value(&create_key(time_ms), "value").unwrap());
     let copy = cluster.store.clone();
     cluster.insert_value(&key, "first").unwrap();
     cluster.cloned_store = Some(copy);
@@ -141,4 +142,64 @@ fn write_is_repeated_after_a_peer_has_pruned_its_required_links() {
         (0..8300).for_each(|time_ms| _ = peer.insert_value(&create_key(time_ms), "value").unwrap());
     });
     assert_eq!(cluster.insert_value(&create_key(9000), "value"), Ok("value".into()));
+}
+
+/// The witnesses are replaced, so the intents are the only evidence, as for an old backup.
+#[test]
+fn recovery_keeps_confirmed_records_during_and_after_a_backlog_of_intents() {
+    const RECORD_COUNT: u64 = 17_500;
+    let cluster = &mut Cluster::start(1);
+    let insert_records = |cluster: &mut Cluster, times_ms: std::ops::Range<u64>| {
+        times_ms
+            .for_each(|time_ms| _ = cluster.insert_value(&create_key(time_ms), "value").unwrap())
+    };
+    cluster.is_failing = is_deletion;
+    insert_records(cluster, 0..RECORD_COUNT);
+    let mut copies = vec![cluster.store.restore_backup(1)];
+    cluster.is_failing = |_| false;
+    cluster.restart_coordinator();
+    cluster.run_for(Duration::from_secs(1));
+    let mut intent_count = count_intents(cluster);
+    for time_ms in RECORD_COUNT..RECORD_COUNT + 300 {
+        insert_records(cluster, time_ms..time_ms + 1);
+        if std::mem::replace(&mut intent_count, count_intents(cluster)) > intent_count
+            && copies.len() < 3
+        {
+            copies.push(cluster.store.restore_backup(1));
+        }
+    }
+    assert!(intent_count < 1500, "{intent_count} intents remain");
+    for (copy, generation) in std::iter::zip(copies, 1..) {
+        cluster.store = copy;
+        (1..=4).for_each(|index| cluster.replace_witness(index, [10 * generation + index; _]));
+        cluster.restart_coordinator();
+        let cutoff_ms = Some(2 * RECORD_COUNT);
+        let options = RecoveryOptions { id_prefix: None, cutoff_ms, replaces_witnesses: true };
+        cluster.coordinator.begin_store_recovery(options).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+        assert!(cluster.coordinator.is_store_witnessed());
+        // Only the last insertion has no acknowledgement.
+        let records = cluster.store.get_records().iter();
+        let discarded = Vec::from_iter(records.filter(|(_, value)| *value == EXPIRED_VALUE));
+        assert_eq!(discarded.len(), 1);
+        let reported = cluster.coordinator.get_store_status().discarded;
+        assert_eq!(reported.count, 1);
+        assert!(reported.earliest_id_time_ms >= Some(RECORD_COUNT - 1), "{reported:?}");
+    }
+}
+
+#[test]
+fn copy_without_all_intents_is_recovered_only_if_it_is_no_fork() {
+    let evidence = BackupEvidence { lacks_intents: true, ..BackupEvidence::default() };
+    let (cluster, key) = (&mut Cluster::start(1), create_key(1));
+    cluster.insert_value(&key, "last").unwrap();
+    cluster.store = cluster.store.restore_with_evidence(1, evidence);
+    recover_store(cluster, RecoveryOptions::default());
+    assert_eq!(cluster.read_value(&key), Ok(Some("last".into())));
+
+    fork_store(cluster, &create_key(2), ["first".into(), "second".into()]);
+    cluster.store = cluster.store.restore_with_evidence(1, evidence);
+    cluster.restart_coordinator();
+    let error = cluster.coordinator.begin_store_recovery(RecoveryOptions::default()).unwrap_err();
+    assert!(error.contains("lacks write intents"), "{error}");
 }

@@ -98,6 +98,20 @@ fn repeated_recovery_closes_ids_only_after_an_answer_that_the_copy_lacks() {
     }
 }
 
+#[test]
+fn backup_that_is_ahead_of_the_witnesses_closes_nothing_even_after_another_backup() {
+    for stream_count in [1, 3] {
+        let cluster = &mut Cluster::start(stream_count);
+        cluster.insert_value(&create_key(5), "kept").unwrap();
+        let horizon = Horizon { time_ms: 1, clock_ms: 1 };
+        cluster.store.apply_change(&Change::Expire { horizon, keys: Vec::new() });
+        cluster.store = cluster.store.restore_backup(1).restore_backup(3);
+        recover_store(cluster, RecoveryOptions::default());
+        assert_eq!(cluster.insert_value(&"spayment".into(), "first"), Ok("first".into()));
+        assert_eq!(cluster.read_value(&create_key(5)), Ok(Some("kept".into())));
+    }
+}
+
 fn advance_retention_clock(cluster: &mut Cluster, time_ms: u64) {
     let horizon = Horizon { time_ms, clock_ms: time_ms };
     cluster

@@ -67,3 +67,14 @@ fn deleted_session_answers_expired() {
         assert_eq!(result, Err(ErrorCode::Expired), "{:?}", record.outcome);
     }
 }
+
+#[test]
+fn coordinator_is_not_ready_while_its_store_fails_the_checks() {
+    let cluster = &mut Cluster::start(1);
+    cluster.is_failing = |_| true;
+    cluster.run_for(std::time::Duration::from_millis(2600));
+    assert!(!cluster.coordinator.is_store_witnessed());
+    cluster.is_failing = |_| false;
+    cluster.run_for(std::time::Duration::from_millis(100));
+    assert!(cluster.coordinator.is_store_witnessed());
+}

@@ -65,3 +65,26 @@ fn copy_that_lacks_a_confirmed_commit_gets_no_new_list() {
     cluster.restart_coordinator();
     assert_eq!(list_voters(cluster), [1, 2, 3, 4]);
 }
+
+#[test]
+fn witness_is_replaced_while_another_one_is_silent() {
+    let (cluster, key) = (&mut Cluster::start(1), &create_key(1));
+    cluster.silent_indexes = [1].into();
+    cluster.restart_coordinator();
+    cluster.configure_witnesses(&[1, 3, 4, 5]);
+    cluster.run_for(Duration::from_millis(20));
+    assert_eq!(list_voters(cluster), [1, 3, 4, 5]);
+    cluster.silent_indexes = [1, 2].into();
+    cluster.restart_coordinator();
+    assert_eq!(cluster.insert_value(key, "first"), Ok("first".into()));
+}
+
+#[test]
+fn restarted_coordinator_dials_a_witness_whose_replacement_is_pending() {
+    let (cluster, key) = (&mut Cluster::start(1), &create_key(1));
+    cluster.silent_indexes = [1, 5].into();
+    cluster.configure_witnesses(&[1, 3, 4, 5]);
+    cluster.restart_coordinator();
+    assert_eq!(cluster.insert_value(key, "first"), Ok("first".into()));
+    assert_eq!(list_voters(cluster), [1, 2, 3, 4]);
+}

@@ -1,5 +1,5 @@
 //! Messages between members. A request frame is an [`Envelope`] and an optional [`Extension`], and
-//! a response frame is a `Result<Response>`.
+//! a response frame is a `Result<Response>`. A receiver ignores further bytes.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -24,9 +24,9 @@ use crate::types::{Command, LogEntry, LogId, Membership, Records, StoreSnapshot,
 
 pub(crate) const PROTOCOL_VERSION: u32 = 2;
 /// A batch, a page of the log or a page of a snapshot ends with the item that reaches this size.
-pub(crate) const PAGE_BYTES: usize = 512 << 10;
+pub(crate) const PAGE_BYTES: usize = nestsig_store::MAX_ATOMIC_BYTES;
 /// A larger write is split. A read is atomic, so only its merging stops at this size.
-pub(crate) const MAX_OPERATION_ENTRIES: usize = 1024;
+pub(crate) const MAX_OPERATION_ENTRIES: usize = nestsig_store::MAX_ATOMIC_ENTRIES;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -42,11 +42,15 @@ pub(crate) struct Envelope {
 /// Follows the first envelope of a call.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Extension {
-    /// What the caller has applied.
+    /// What the caller has applied. Its [`ConfirmedHeads`] follow, except from release ceed05a4.
     History(History),
     /// Accompanies an operation that a follower sends to its leader.
     FollowerVote(FollowerVote),
 }
+
+/// The latest heads of a member's chain that the store's witnesses have confirmed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ConfirmedHeads(#[serde(with = "record")] pub(crate) Heads);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {

@@ -88,9 +88,14 @@ impl Peers {
         requests: impl Stream<Item = Request> + Send + 'static,
         follower: Option<FollowerVote>,
     ) -> Result<BoxStream<'static, Result<Response>>> {
-        let mut extension = follower.map(Extension::FollowerVote).or_else(|| {
-            Some(Extension::History(self.fork_detector.as_ref()?.history.lock().clone()))
-        });
+        let mut extension = match (follower, &self.fork_detector) {
+            (Some(follower), _) => Some((Extension::FollowerVote(follower), None)),
+            (None, Some(detector)) => {
+                let heads = detector.get_confirmed_heads();
+                Some((Extension::History(detector.history.lock().clone()), heads))
+            }
+            (None, None) => None,
+        };
         let address = self.get_addresses().remove(&target_id).ok_or_else(|| {
             ReplicationError::Unavailable(format!("member {target_id} has no known address"))
         })?;
@@ -98,7 +103,8 @@ impl Peers {
         let frames = tokio_stream::StreamExt::map_while(requests, move |request| {
             let envelope = Envelope { version: PROTOCOL_VERSION, store_id, target_id, request };
             match extension.take() {
-                Some(extension) => encode(&(envelope, extension)).ok(),
+                Some((extension, Some(heads))) => encode(&(envelope, extension, heads)).ok(),
+                Some((extension, None)) => encode(&(envelope, extension)).ok(),
                 None => encode(&envelope).ok(),
             }
         });
@@ -117,9 +123,7 @@ impl Peers {
         if let (Err(ReplicationError::Diverged(reason)), Some(detector)) =
             (&response, &self.fork_detector)
         {
-            return Err(ReplicationError::from_unavailable(
-                detector.report_divergence(reason.clone()),
-            ));
+            return Err(detector.handle_rejection(reason));
         }
         // Dropping an HTTP/2 stream before its end resets it.
         responses.next().await;

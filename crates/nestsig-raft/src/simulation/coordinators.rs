@@ -88,6 +88,12 @@ impl StoreMembers for Members {
         }
     }
 
+    fn report_confirmed_heads(&self, index: usize, heads: Heads) {
+        if let Some(member) = self.with_cluster(|cluster| cluster.get_running(index as u64)) {
+            member.store.report_confirmed_heads(heads);
+        }
+    }
+
     fn take_snapshot(&mut self) -> usize {
         let images = self.with_cluster(|cluster| {
             cluster.disks.iter().map(|(id, disk)| (*id, disk.image.lock().clone())).collect()

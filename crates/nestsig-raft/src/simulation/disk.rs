@@ -278,6 +278,7 @@ impl RecordDatabase for MemoryDisk {
                 // The simulation has no embedded store and no recovery.
                 Change::DeleteSystemRecords
                 | Change::StoreRequiredHorizon
+                | Change::MarkPartialSnapshot(_)
                 | Change::RequireHorizon(_) => {}
             }
         }

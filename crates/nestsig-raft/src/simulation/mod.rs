@@ -12,6 +12,7 @@ mod faults;
 pub(crate) mod network;
 pub(crate) mod runtime;
 mod scenarios;
+mod witness_scenarios;
 pub(crate) mod workload;
 
 use std::ops::Range;

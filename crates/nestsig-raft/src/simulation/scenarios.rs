@@ -3,12 +3,12 @@
 use std::future::pending;
 use std::time::Duration;
 
-use nestsig_store::Consistency;
+use nestsig_store::{Consistency, RecordStore};
 
 use super::cluster::{Cluster, wait_until};
 use super::network::Network;
 use super::runtime::{run_simulation, sleep_randomly};
-use super::workload::{Call, Workload};
+use super::workload::{Call, Workload, encode_key};
 use super::{CLIENT_PROCESS, enable_logs, start_cluster};
 use crate::network::message::Operation;
 use crate::{MemberId, Phase};
@@ -243,5 +243,19 @@ fn concurrent_removals_leave_a_running_majority() {
         let results = futures::future::join_all(removals).await;
         assert_eq!(results.iter().flatten().count(), 1, "{results:?}");
         complete_call(&cluster, &workload, leader_id, 1, Call::Insert).await;
+    });
+}
+
+#[test]
+fn scan_on_each_member_has_the_latest_insertion() {
+    check_scenario(async || {
+        let (cluster, workload) = create_running(3).await;
+        let leader_id = cluster.wait_for_leader().await;
+        for member_id in 0..3 {
+            let key = encode_key(member_id + 1);
+            complete_call(&cluster, &workload, leader_id, member_id + 1, Call::Insert).await;
+            let store = cluster.get_running(member_id).unwrap().store;
+            assert_eq!(store.scan_keys(key.clone()).await.unwrap().first(), Some(&key));
+        }
     });
 }

@@ -90,6 +90,8 @@ pub(crate) enum Change<'a> {
     RequireHorizon(Horizon),
     /// Stores the horizon of the last [`Self::RequireHorizon`].
     StoreRequiredHorizon,
+    /// Tells a backup whether the records are ahead of the chain.
+    MarkPartialSnapshot(bool),
     /// Removes the chain of the empty embedded store that a new member may start with.
     DeleteSystemRecords,
     SaveMetadata(&'static str, Bytes),

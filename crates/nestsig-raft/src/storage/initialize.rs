@@ -6,8 +6,9 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
+use nestsig_store::CommitDigest;
 use nestsig_store_rocksdb::directory::sync_path;
-use nestsig_store_rocksdb::{Database, Durability, OpenError};
+use nestsig_store_rocksdb::{Database, Durability, OpenError, STREAM_INDEX};
 use openraft::BasicNode;
 
 use super::Storage;
@@ -88,7 +89,19 @@ fn apply_whole_log(config: &ReplicationConfig) -> Result<()> {
     // Otherwise the log could insert another value for a key that a partial snapshot has deleted.
     state_machine.database.write_changes(&[Change::StoreRequiredHorizon], Durability::Synced)?;
     // Any entry in the log may have been acknowledged, even if this member never learned that.
-    Storage { log: config.database.open_log()?, state_machine }.apply_log(u64::MAX)
+    Storage { log: config.database.open_log()?, state_machine: state_machine.clone() }
+        .apply_log(u64::MAX)?;
+    if state_machine.check_valid_at(state_machine.get_applied_log_id()).is_ok() {
+        return Ok(());
+    }
+    // The witnesses may have confirmed the last link, but not the later records of a snapshot.
+    let head = state_machine.get_head_state().chain.get_heads().get_link(STREAM_INDEX);
+    let mut digest = CommitDigest::default();
+    digest.add_settings(&generate_random_number().to_be_bytes());
+    let link = (head.sequence > 0).then(|| head.compute_successor(&digest.finish()));
+    let changes =
+        link.map(Change::PushLink).into_iter().chain([Change::MarkPartialSnapshot(false)]);
+    state_machine.database.write_changes(&Vec::from_iter(changes), Durability::Synced).map(drop)
 }
 
 fn build_no_copy_error(directory: &Path) -> ReplicationError {

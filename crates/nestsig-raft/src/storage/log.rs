@@ -24,7 +24,7 @@ use super::prefetch::Prefetcher;
 use crate::error::Result;
 use crate::network::message::PAGE_BYTES;
 use crate::runtime::{run_blocking, spawn_task};
-use crate::types::{Command, LogEntry, LogId, Records, Types, Vote, get_entry_bytes};
+use crate::types::{Command, LogEntry, LogId, Records, Types, Vote};
 
 /// The most bytes that may wait for the writer, and the fewest that the cache keeps. An entry
 /// therefore leaves the cache only after it is on disk.
@@ -92,7 +92,8 @@ fn get_records(entry: &LogEntry) -> &[nestsig_store::Entry] {
 }
 
 fn get_log_entry_bytes(entry: &LogEntry) -> usize {
-    size_of::<LogEntry>() + get_records(entry).iter().map(get_entry_bytes).sum::<usize>()
+    size_of::<LogEntry>()
+        + get_records(entry).iter().map(nestsig_store::Entry::count_bytes).sum::<usize>()
 }
 
 #[derive(Clone)]

@@ -8,10 +8,18 @@
 //!
 //! The links and the settings are those at the position, so the replay computes every later link. Until
 //! it has passed the last page, the records are ahead of the chain, and the receiver serves no read.
+//!
+//! `store recover` may take over the receiver at any page, and finds an unconfirmed record by its write intent. So a
+//! page starts with the intents that were written after the transfer had passed their keys.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
 use nestsig_chain::{Heads, SETTINGS_KEY};
 use nestsig_store::{Entry, HORIZON_KEY, Horizon};
 use nestsig_store_rocksdb::Durability;
+use parking_lot::Mutex;
 
 use super::disk::Change;
 use super::state_machine::StateMachine;
@@ -27,10 +35,14 @@ fn compute_next_key(page: &[Entry]) -> Option<Vec<u8>> {
     page.last().map(|entry| [&entry.key[..], &[0]].concat())
 }
 
+/// The write intents that were applied during a transfer, and that no page has had yet.
+pub(super) type LaterIntents = Mutex<BTreeMap<Bytes, Bytes>>;
+
 /// An outgoing snapshot.
 pub(crate) struct SnapshotReader {
     state_machine: StateMachine,
     position: Option<LogId>,
+    later_intents: Arc<LaterIntents>,
     next_key: Vec<u8>,
 }
 
@@ -40,14 +52,22 @@ impl SnapshotReader {
         let write_lock = state_machine.write_generation.lock();
         let state = state_machine.database.read_state(&Heads::default())?;
         let applied = state_machine.get_applied();
+        let later_intents = Arc::default();
+        state_machine.intent_receivers.lock().push(Arc::downgrade(&later_intents));
         drop(write_lock);
-        let reader = Self { state_machine, position: applied.log_id, next_key: Vec::new() };
+        let reader =
+            Self { state_machine, position: applied.log_id, later_intents, next_key: Vec::new() };
         Ok((reader, SnapshotStart { applied, settings: state.settings, chain: state.chain }))
     }
 
     /// Returns an empty page at the end. Blocks.
     pub(crate) fn read_page(&mut self) -> Result<SnapshotPage> {
-        let page = self.state_machine.database.read_page(&self.next_key, None)?;
+        let mut page = self.state_machine.database.read_page(&self.next_key, None)?;
+        if !page.is_empty() {
+            let mut intents = self.later_intents.lock();
+            let passed = intents.extract_if(.., |key, _| **key < *self.next_key);
+            page.splice(..0, passed.map(|(key, value)| Entry { key, value }));
+        }
         self.state_machine.check_valid_at(self.position)?;
         let started = *self.state_machine.started_entries.lock();
         if started.last_expiry > self.position {
@@ -109,6 +129,12 @@ impl SnapshotMerge {
         }
         let mut changes =
             Vec::from_iter(self.state_machine.require_position(last_log_id.max(position))?);
+        if !changes.is_empty() {
+            changes.push(Change::MarkPartialSnapshot(true));
+        }
+        let (intents, page) =
+            page.split_at(page.partition_point(|entry| *entry.key < *self.next_key));
+        changes.extend(intents.iter().map(Change::Overwrite));
         if let Some(horizon) = page.iter().find(|entry| entry.key == HORIZON_KEY) {
             self.horizon = Some(horizon.clone());
             changes.push(Change::RequireHorizon(Horizon::decode(Some(&horizon.value))));

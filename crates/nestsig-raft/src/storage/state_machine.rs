@@ -1,11 +1,12 @@
 //! openraft's state machine: the record database and the position of the last applied entry.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use nestsig_chain::{Chain, Heads};
+use nestsig_store::{Entry, INTENT_KEY_PREFIX};
 use nestsig_store_rocksdb::Durability;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotMetaOf;
@@ -18,10 +19,11 @@ use super::chain_effect::advance_state;
 use super::disk::{Change, Disk, RecordDatabase};
 use super::failed_read::MonitoredRecords;
 use super::prefetch::Prefetcher;
-use super::snapshot::SnapshotMerge;
+use super::snapshot::{LaterIntents, SnapshotMerge};
 use crate::config::ReplicationConfig;
 use crate::error::{ReplicationError, Result};
 use crate::history::{ForkDetector, History};
+use crate::retention::affects_snapshots;
 use crate::runtime::run_blocking;
 use crate::types::{
     Command, CommandResult, LogEntry, LogId, Snapshot, StoreSnapshot, StoredMembership, Types,
@@ -81,6 +83,8 @@ pub(crate) struct StateMachine {
     /// the chain, and a replay can briefly give a deleted key a value that the key never had.
     required_position: Arc<Mutex<Option<LogId>>>,
     pub(super) started_entries: Arc<Mutex<StartedEntries>>,
+    /// Those of the outgoing snapshots.
+    pub(super) intent_receivers: Arc<Mutex<Vec<Weak<LaterIntents>>>>,
     /// Serializes writes, and counts changes of the writer. Without the count, a page of an older
     /// snapshot could undo a later write.
     pub(super) write_generation: Arc<Mutex<u64>>,
@@ -120,6 +124,7 @@ impl StateMachine {
                 database.decode_metadata(REQUIRED_POSITION_KEY)?.flatten(),
             )),
             started_entries: Arc::default(),
+            intent_receivers: Arc::default(),
             write_generation: Arc::default(),
             database,
             monitored_records,
@@ -261,6 +266,7 @@ impl StateMachine {
         let history = history.align_with(&applied);
         changes.push(Change::encode_metadata(APPLIED_KEY, &applied)?);
         changes.push(Change::encode_metadata(HISTORY_KEY, &history)?);
+        changes.push(Change::MarkPartialSnapshot(self.check_valid_at(applied.log_id).is_err()));
         self.database.write_changes(&changes, Durability::Synced)?;
         *self.fork_detector.history.lock() = history;
         *self.position.lock() = (applied, self.database.read_state(&build_head_only_bound())?);
@@ -282,6 +288,7 @@ impl StateMachine {
 
     fn write_entries(&self, entries: &[LogEntry]) -> Result<Vec<CommandResult>> {
         let ((mut applied, mut state), mut changes) = (self.get_position(), Vec::new());
+        let was_partial = self.check_valid_at(applied.log_id).is_err();
         let mut results = Vec::with_capacity(entries.len());
         for entry in entries {
             applied.log_id = Some(entry.log_id);
@@ -291,9 +298,12 @@ impl StateMachine {
                     changes.push(Change::Execute(command));
                     let link = advance_state(&mut state, command, &*self.database)?;
                     changes.extend(link.map(Change::PushLink));
+                    if affects_snapshots(command) {
+                        self.started_entries.lock().last_expiry = applied.log_id;
+                    }
                     match command {
+                        Command::Insert(records) => self.pass_intents_to_snapshots(&records.0),
                         Command::Expire { .. } => {
-                            self.started_entries.lock().last_expiry = applied.log_id;
                             changes.push(Change::encode_metadata(
                                 FORMAT_VERSION_KEY,
                                 &FORMAT_VERSION,
@@ -318,6 +328,9 @@ impl StateMachine {
             results.push(CommandResult(copy_head_state(&state)));
         }
         changes.push(Change::encode_metadata(APPLIED_KEY, &applied)?);
+        if was_partial && self.check_valid_at(applied.log_id).is_ok() {
+            changes.push(Change::MarkPartialSnapshot(false));
+        }
         let mut values = self.database.write_changes(&changes, Durability::Buffered)?.into_iter();
         *self.position.lock() = (applied, copy_head_state(&state));
         for (entry, CommandResult(snapshot)) in entries.iter().zip(&mut results) {
@@ -326,6 +339,15 @@ impl StateMachine {
             }
         }
         Ok(results)
+    }
+
+    fn pass_intents_to_snapshots(&self, entries: &[Entry]) {
+        self.intent_receivers.lock().retain(|receiver| {
+            let Some(receiver) = receiver.upgrade() else { return false };
+            let intents = entries.iter().filter(|entry| entry.key.starts_with(INTENT_KEY_PREFIX));
+            receiver.lock().extend(intents.map(|entry| (entry.key.clone(), entry.value.clone())));
+            true
+        });
     }
 
     pub(super) fn sync_records(&self) -> Result<()> {

@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use nestsig_backup::create_backup;
-use nestsig_store::testing::{RecordWrites, check_expiry, is_on_disk, wait_for_value, wait_until};
+use nestsig_chain::Heads;
+use nestsig_store::testing::{
+    RecordWrites, check_expiry, configure_store, is_on_disk, wait_for_value, wait_until,
+};
 use nestsig_store::{Entry, HORIZON_KEY, Horizon, INTENT_KEY_PREFIX};
 use openraft::EntryPayload;
 
@@ -12,7 +15,7 @@ use crate::network::message::SnapshotStart;
 use crate::simulation::workload::{encode_key, is_tombstone_of};
 use crate::storage::Storage;
 use crate::storage::disk::Mutation;
-use crate::storage::snapshot::SnapshotMerge;
+use crate::storage::snapshot::{SnapshotMerge, SnapshotReader};
 use crate::types::{Command, LogEntry, Records};
 
 const HORIZON: Horizon = Horizon { time_ms: 100, clock_ms: 100 };
@@ -26,7 +29,7 @@ async fn expire_keys(cluster: &Cluster, horizon: Horizon, keys: &[Bytes]) {
 async fn expiry_conforms_while_a_member_is_down() {
     let cluster = Cluster::create_with_leader(std::time::Duration::from_secs(8)).await;
     cluster.crash_members(&[2]).await;
-    expire_keys(&cluster, Horizon::default(), &[]).await;
+    expire_keys(&cluster, Horizon { time_ms: 0, clock_ms: 1 }, &[]).await;
     check_expiry(&*cluster.get_store(1)).await;
     cluster.crash_all().await;
 }
@@ -151,4 +154,47 @@ async fn recovery_replays_no_insert_of_a_key_that_an_interrupted_snapshot_has_de
     cluster.recover_member(0).unwrap();
     let values = cluster.open_storage(0).state_machine.database.read_records(vec![key]).await;
     assert_eq!(values.unwrap(), [None]);
+}
+
+#[tokio::test]
+async fn partial_snapshot_has_the_intent_of_a_later_record_and_gets_an_unconfirmed_link() {
+    let cluster = Cluster::create_running(2).await;
+    configure_store(&*cluster.get_store(0), 0, 1, Heads::default()).await;
+    cluster.crash_all().await;
+    let (sender, receiver) = (cluster.open_storage(0), cluster.open_storage(1));
+    [&sender, &receiver].iter().for_each(|storage| storage.apply_log(u64::MAX).unwrap());
+    let insert_entries = |entries: Vec<Entry>| {
+        let mut log_id = sender.log.read_summary().unwrap().last.unwrap();
+        log_id.index += 1;
+        let payload = EntryPayload::Normal(Command::Insert(entries.into()));
+        sender.log.write_mutations(&[Mutation::Append(LogEntry { log_id, payload })]).unwrap();
+        sender.apply_log(u64::MAX).unwrap();
+    };
+    insert_entries(Vec::from_iter((1..5).map(|byte| Entry::new(vec![byte], vec![0; 200_000]))));
+    let heads = receiver.state_machine.get_head_state().chain.get_heads();
+    let (mut reader, start) = SnapshotReader::open(sender.state_machine.clone()).unwrap();
+    let mut merge = SnapshotMerge::new(
+        receiver.state_machine.clone(),
+        is_tombstone_of,
+        start,
+        History::default(),
+    );
+    let keys = vec![Bytes::from([INTENT_KEY_PREFIX, b"later"].concat()), "slater".into()];
+    for page_index in 0..2 {
+        let page = reader.read_page().unwrap();
+        merge.merge_page(&page.records.0, page.last_log_id).unwrap();
+        if page_index == 0 {
+            insert_entries(keys.iter().map(|key| Entry::new(key.clone(), "value")).collect());
+        }
+    }
+    drop((reader, merge, sender, receiver));
+
+    let directory = cluster.get_config(1).database.directory;
+    let error = create_backup(&directory, &directory.with_file_name("backup")).unwrap_err();
+    assert!(error.to_string().contains("holds part of a snapshot"), "{error}");
+    cluster.recover_member(1).unwrap();
+    let database = cluster.open_storage(1).state_machine.database;
+    let snapshot = database.read_snapshot(keys, Heads::default()).await.unwrap();
+    assert_eq!(snapshot.values, [Some("value".into()), Some("value".into())]);
+    assert!(snapshot.chain.contains(&heads) && snapshot.chain.get_heads() != heads);
 }

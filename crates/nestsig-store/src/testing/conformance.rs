@@ -10,10 +10,11 @@ use super::chain_conformance::{
     check_branch, check_configuration_is_conditional, check_every_change_appends_a_link,
     check_first_link, check_pruning, check_required_links, check_snapshots_are_atomic,
 };
-use super::{RecordWrites, generate_entry, wait_until};
+use super::{RecordWrites, generate_entry};
 use crate::{
-    Consistency, Entry, HORIZON_KEY, Horizon, MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_STATUS_BYTES,
-    MAX_VALUE_BYTES, RecordStore, SCAN_PAGE_KEYS, StoreError,
+    Consistency, Entry, HORIZON_KEY, Horizon, MAX_ATOMIC_BYTES, MAX_ATOMIC_ENTRIES,
+    MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_STATUS_BYTES, MAX_VALUE_BYTES, RecordStore,
+    SCAN_PAGE_KEYS, StoreError,
 };
 
 /// Checks an empty, ready store against the contract of [`RecordStore`], then shuts it down.
@@ -32,6 +33,7 @@ pub async fn run_conformance_suite(store: Arc<dyn RecordStore>) {
     check_concurrent_inserts(&store).await;
     check_concurrent_erasures(&store).await;
     check_scan(&*store).await;
+    check_atomic_insertion(&*store).await;
     check_every_change_appends_a_link(&*store).await;
     check_configuration_is_conditional(&*store).await;
     check_snapshots_are_atomic(&store).await;
@@ -183,10 +185,30 @@ async fn check_scan(store: &dyn RecordStore) {
     let keys: Vec<Bytes> =
         (0..SCAN_PAGE_KEYS + 2).map(|index| format!("scan-{index:04}").into()).collect();
     insert_entries(store, keys.iter().rev().map(|key| Entry::new(key.clone(), "")).collect()).await;
-    wait_until("the scan returns one page in order", async || {
-        store.scan_keys(keys[1].clone()).await.unwrap() == keys[1..=SCAN_PAGE_KEYS]
-    })
-    .await;
+    assert_eq!(store.scan_keys(keys[1].clone()).await.unwrap(), keys[1..=SCAN_PAGE_KEYS]);
+}
+
+/// No read finds a part of the largest atomic insertion.
+async fn check_atomic_insertion(store: &dyn RecordStore) {
+    let create_entry = |index| {
+        let key = Bytes::from(format!("whole-{index:04}"));
+        let value_length =
+            MAX_ATOMIC_BYTES / MAX_ATOMIC_ENTRIES - Entry::new(key.clone(), "").count_bytes();
+        Entry::new(key, vec![1; value_length])
+    };
+    let entries = Vec::from_iter((0..MAX_ATOMIC_ENTRIES).map(create_entry));
+    let keys = Vec::from_iter([0, MAX_ATOMIC_ENTRIES - 1].map(|index| entries[index].key.clone()));
+    let read_until_found = async {
+        loop {
+            match &store.get(keys.clone(), Consistency::Linearizable).await.unwrap()[..] {
+                [None, None] => tokio::task::yield_now().await,
+                values => {
+                    return assert!(values.iter().all(Option::is_some), "a partial insertion");
+                }
+            }
+        }
+    };
+    tokio::join!(insert_entries(store, entries), read_until_found);
 }
 
 /// Checks the horizon of a ready store that has none yet.

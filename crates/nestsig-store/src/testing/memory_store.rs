@@ -31,12 +31,17 @@ impl MemoryStore {
 
     /// Returns the store that a restore of this one's backup creates.
     pub fn restore_backup(&self, stream_count: usize) -> Self {
+        let evidence = BackupEvidence { is_complete: true, ..BackupEvidence::default() };
+        self.restore_with_evidence(stream_count, evidence)
+    }
+
+    /// Like [`Self::restore_backup`], for a backup that has found `evidence`.
+    pub fn restore_with_evidence(&self, stream_count: usize, evidence: BackupEvidence) -> Self {
         let settings = self.records.get(SETTINGS_KEY).cloned();
-        let evidence = BackupEvidence { is_complete: true, is_confirmed: false };
         let mut records = self.records.clone();
         records.insert(
             SETTINGS_KEY.into(),
-            Settings::create_restored_value(settings, self.chain.get_heads(), evidence),
+            Settings::create_restored_value(settings, &self.chain, evidence),
         );
         Self { records, ..Self::new(stream_count) }
     }

@@ -102,8 +102,15 @@ async fn restored_store_has_no_link_and_names_the_state_of_its_last_backup() {
     let origin = Origin {
         fingerprint: origin.compute_fingerprint(),
         checkpoint: origin,
-        is_confirmed: false,
+        chain: read_full_snapshot(&store, vec![]).await.chain,
+        ..Origin::default()
     };
+    assert_eq!(get_phase(&snapshot), Phase::Restored { origin: origin.clone() });
+
+    let [merged, copy] = ["merged", "copy"].map(|name| directory.path().join(name));
+    create_backup(&destination, &merged).unwrap();
+    restore_backup(&[merged], &copy).unwrap();
+    let snapshot = read_full_snapshot(&open_store(&copy), vec![]).await;
     assert_eq!(get_phase(&snapshot), Phase::Restored { origin });
 }
 

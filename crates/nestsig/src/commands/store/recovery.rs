@@ -9,7 +9,7 @@ use bytes::Bytes;
 use nestsig_chain::{Closure, SETTINGS_KEY, compute_quorum_size};
 use nestsig_config::files::get_parent_directory;
 use nestsig_config::{CoordinatorConfig, StoreConfig};
-use nestsig_coordinator::RecoveryOptions;
+use nestsig_coordinator::{DiscardedRecords, RecoveryOptions};
 use nestsig_raft::ReplicationConfig;
 use nestsig_records::records::{ReservationRecord, SessionRecord, encode_key};
 use nestsig_server::recovery_checks::{check_recovery, decode_settings};
@@ -192,14 +192,33 @@ async fn check_unused_prefix(
     Ok(())
 }
 
-fn describe_recovery(Recovery { is_lossless, closure }: &Recovery) -> String {
+fn describe_recovery(Recovery { is_lossless, closure, discarded }: &Recovery) -> String {
     let verdict = if *is_lossless {
         "The store has every record that its witnesses confirmed."
     } else {
         "Accepted the loss."
     };
     let Some(closure) = closure else { return verdict.into() };
-    format!("{verdict}\n{}", describe_closure(closure))
+    format!("{verdict}{}\n{}", describe_discarded(discarded), describe_closure(closure))
+}
+
+fn describe_discarded(
+    DiscardedRecords { count, earliest_id_time_ms }: &DiscardedRecords,
+) -> String {
+    if *count == 0 {
+        return String::new();
+    }
+    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let age = earliest_id_time_ms.map(|time_ms| {
+        format!(
+            " The oldest UUIDv7 among their IDs is {} s old.",
+            now_s.saturating_sub(time_ms / 1000)
+        )
+    });
+    format!(
+        "\nDiscarded {count} records that may never have been confirmed.{}",
+        age.unwrap_or_default()
+    )
 }
 
 pub(super) fn describe_closure(closure: &Closure) -> String {
