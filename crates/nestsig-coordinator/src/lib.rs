@@ -555,7 +555,9 @@ impl Coordinator {
                 let label_key = dispatcher.label_key.as_ref();
                 match dispatcher.pending_pages.finish_page(&page, label_key) {
                     Some(event) => dispatcher.rounds.events.push_back(event),
-                    None => reconciler.handle_page(now, page, |entry| label_key?.open_label(entry)),
+                    None => {
+                        reconciler.handle_page(now, page, |entry| label_key?.open_own_label(entry))
+                    }
                 }
             }
             match reconciler.pop_command(now) {

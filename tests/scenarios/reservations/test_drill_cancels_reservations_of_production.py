@@ -9,7 +9,7 @@ started.
 
 import signal
 
-from support.assertions import IS_CONTROL, known_issue
+from support.assertions import IS_CONTROL
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
@@ -19,7 +19,6 @@ from support.store_witnesses import find_store_witnesses, signal_processes, star
 from support.tables import Reservations
 
 
-@known_issue
 def test_drill_cancels_reservations_of_production() -> None:
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         cluster.wait_until_signing("t")

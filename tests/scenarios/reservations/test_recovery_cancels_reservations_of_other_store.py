@@ -6,7 +6,7 @@ and its own store witnesses. The second loses its store, and its operator follow
 With `--control` the second coordinator restarts on its store.
 """
 
-from support.assertions import IS_CONTROL, known_issue, require
+from support.assertions import IS_CONTROL, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
 from support.config import get_config_path
@@ -17,7 +17,6 @@ from support.store_witnesses import start_processes
 from support.tables import Reservations
 
 
-@known_issue
 def test_recovery_cancels_reservations_of_other_store() -> None:
     with create_two_signer_cluster("--allow-counterparty") as cluster:
         reservations = Reservations(cluster, 50)

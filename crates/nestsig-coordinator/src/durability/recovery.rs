@@ -10,6 +10,7 @@ use nestsig_store::Configuration;
 
 use super::history::History;
 use super::witness_links::WitnessLinks;
+use crate::reservation::labels::STORE_ID_BYTES;
 
 /// An operator's choices for `store recover`.
 #[derive(Clone, Debug, Default)]
@@ -26,7 +27,7 @@ pub struct RecoveryOptions {
 pub(super) fn begin_recovery(
     options: RecoveryOptions,
     owner: Arc<str>,
-    salt: [u8; 16],
+    mut salt: [u8; 16],
     unix_time_ms: u64,
     history: &History,
     links: &WitnessLinks,
@@ -81,6 +82,10 @@ pub(super) fn begin_recovery(
         cutoff_ms: options.cutoff_ms.unwrap_or(min_cutoff_ms),
         open_prefixes: Vec::from_iter(options.id_prefix),
     };
+    // Replaced witnesses fence nothing, so the earlier branch may still use its reservations.
+    if is_own_store && !options.replaces_witnesses {
+        salt[..STORE_ID_BYTES].copy_from_slice(&stored.salt[..STORE_ID_BYTES]);
+    }
     let mut addresses = stored.addresses;
     addresses.extend(links.list_addresses(&witnesses));
     addresses.retain(|id, _| witnesses.contains(id));

@@ -1,7 +1,7 @@
 //! Encrypts a reservation's nonce ID into the label that its holders keep and list.
 //!
-//! A label opens only for its own attempt, and only at a coordinator of the store that decides on it. Another
-//! cluster may share a holder, and even the audit key, and its reservations have no record here.
+//! A label opens only for its own attempt, and names the store that decides on it. Another cluster, or a restore
+//! drill, may share a holder, the store's name and the audit key, and its reservations have no record here.
 
 use aes_gcm_siv::aead::{AeadInOut, KeyInit};
 use aes_gcm_siv::{Aes256GcmSiv, Nonce, Tag};
@@ -11,10 +11,11 @@ use nestsig_wire::AttemptId;
 use nestsig_wire::listing::{Label, PageEntry};
 use nestsig_wire::report::AuditSecretKey;
 
-/// The plaintext is `branch (4) || start of the branch's salt (6) || nonce ID`, with zeros up to a multiple of
+/// The plaintext is `branch (4) || store ID (6) || nonce ID`, with zeros up to a multiple of
 /// this. Every ID up to the length of a UUID thus has the same size.
 const PADDING_UNIT_BYTES: usize = 48;
-const SALT_BYTES: usize = 6;
+/// The *store ID* is this many bytes at the start of a branch's salt. A recovery keeps them if it fences the earlier branch.
+pub(crate) const STORE_ID_BYTES: usize = 6;
 
 pub(crate) struct LabelKey {
     cipher: Aes256GcmSiv,
@@ -39,7 +40,8 @@ impl LabelKey {
     /// `nonce_id` must have no zero byte.
     pub(crate) fn seal_label(&self, attempt_id: &AttemptId, nonce_id: &str) -> Label {
         let mut buffer =
-            [&self.branch.to_be_bytes(), &self.salt[..SALT_BYTES], nonce_id.as_bytes()].concat();
+            [&self.branch.to_be_bytes(), &self.salt[..STORE_ID_BYTES], nonce_id.as_bytes()]
+                .concat();
         buffer.resize(buffer.len().next_multiple_of(PADDING_UNIT_BYTES), 0);
         let (nonce, context) = split_attempt_id(attempt_id);
         let tag = self.cipher.encrypt_inout_detached(&nonce, &context, (&mut buffer[..]).into());
@@ -47,8 +49,17 @@ impl LabelKey {
         buffer.into()
     }
 
-    /// Returns the nonce ID of `entry`, if this branch of the store or an earlier one has reserved it.
+    /// Returns the nonce ID of `entry`, if a store with this name and audit key has reserved it.
     pub(crate) fn open_label(&self, entry: &PageEntry) -> Option<String> {
+        self.decrypt_label(entry).map(|(nonce_id, _)| nonce_id)
+    }
+
+    /// Like [`Self::open_label`], if this branch of the store has reserved it, or one that this branch has fenced.
+    pub(crate) fn open_own_label(&self, entry: &PageEntry) -> Option<String> {
+        self.decrypt_label(entry).and_then(|(nonce_id, is_own)| is_own.then_some(nonce_id))
+    }
+
+    fn decrypt_label(&self, entry: &PageEntry) -> Option<(String, bool)> {
         let (ciphertext, tag) = entry.label.split_last_chunk()?;
         let (mut buffer, tag) = (ciphertext.to_vec(), Tag::from(*tag));
         let (nonce, context) = split_attempt_id(&entry.attempt_id);
@@ -56,9 +67,9 @@ impl LabelKey {
             .decrypt_inout_detached(&nonce, &context, (&mut buffer[..]).into(), &tag)
             .ok()?;
         let (branch, remainder) = buffer.split_first_chunk()?;
-        let (salt, padded_id) = remainder.split_at_checked(SALT_BYTES)?;
-        let is_own = u32::from_be_bytes(*branch) < self.branch || self.salt.starts_with(salt);
-        Some(str::from_utf8(padded_id).ok().filter(|_| is_own)?.trim_end_matches('\0').into())
+        let (store_id, padded_id) = remainder.split_at_checked(STORE_ID_BYTES)?;
+        let is_own = u32::from_be_bytes(*branch) <= self.branch && self.salt.starts_with(store_id);
+        Some((str::from_utf8(padded_id).ok()?.trim_end_matches('\0').into(), is_own))
     }
 }
 
@@ -95,13 +106,14 @@ mod tests {
     fn label_opens_only_on_its_own_store_and_after_its_recovery() {
         for (case, key, expected) in [
             ("the same branch", create_key(8, "c/store", 1, 1), Some("n")),
-            ("a later branch", create_key(8, "c/store", 2, 2), Some("n")),
-            ("an earlier branch", create_key(8, "c/store", 0, 2), None),
+            ("a later branch", create_key(8, "c/store", 2, 1), Some("n")),
+            ("an earlier branch", create_key(8, "c/store", 0, 1), None),
+            ("a later branch of another store", create_key(8, "c/store", 2, 2), None),
             ("a store with equal names", create_key(8, "c/store", 1, 2), None),
             ("another name", create_key(8, "c/other", 2, 2), None),
             ("another audit key", create_key(16, "c/store", 1, 1), None),
         ] {
-            assert_eq!(key.open_label(&create_entry("n")).as_deref(), expected, "{case}");
+            assert_eq!(key.open_own_label(&create_entry("n")).as_deref(), expected, "{case}");
         }
     }
 

@@ -11,8 +11,8 @@
 //! a running coordinator, and a later repeat of that reservation is a `conflict`.
 //! `nestsig_reconciled_reservations_total` counts what passes have freed.
 //!
-//! No pass frees a nonce at or below a node without lists, or one that was reserved under another audit key or store
-//! name. If its holder was unreachable when it ended, the client must release the ID again.
+//! No pass frees a nonce at or below a node without lists, or one that was reserved under another audit key, store
+//! name or store ID. If its holder was unreachable when it ended, the client must release the ID again.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::RangeInclusive;
