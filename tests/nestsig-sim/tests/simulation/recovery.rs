@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use nestsig_node::signer::Policy;
-use nestsig_sim::{COORDINATOR, CallEntry, Fault};
+use nestsig_sim::{COORDINATOR, CallEntry, Capacity, ClusterSpec, Fault};
 
 use crate::support::*;
 
@@ -15,6 +15,68 @@ const CASES: [(u64, bool); 4] = [(0, false), (50, true), (200, false), (450, tru
 fn assert_no_rejection(entries: &[CallEntry], case: impl std::fmt::Debug) {
     let counts = count_answers(entries);
     assert!(!counts.contains_key("overloaded"), "case {case:?}: {counts:?}");
+}
+
+/// Stops all replicas of two deep signers with `fault` for `duration_ms`, and then restarts one every 120 ms.
+/// Returns the calls from 100 ms before the outage until its backlog has drained. Each signer can
+/// serve `capacity_per_s`, and the load is 1,300 per second.
+fn run_short_outage(
+    fault: Fault,
+    duration_ms: u64,
+    coordinator_count: usize,
+    capacity_per_s: u32,
+) -> Vec<CallEntry> {
+    const BRANCHED_TOPOLOGY: &str = r#"
+        signers = ["ops", "east-1", "west-1"]
+        [groups]
+        regions = ["east", "west"]
+        east = ["east-a"]
+        east-a = ["east-1"]
+        west = ["west-a"]
+        west-a = ["west-1"]
+        [trees]
+        main = ["ops", "regions"]
+    "#;
+    const RATE_PER_S: u32 = 1300;
+    let mut spec =
+        ClusterSpec::new(BRANCHED_TOPOLOGY).with_replicas(COORDINATOR, coordinator_count);
+    spec.limits.max_pooled_nonces = 16_384;
+    for name in ["regions", "east", "east-a", "east-1", "west", "west-a", "west-1"] {
+        spec = spec.with_replicas(name, 2);
+        spec.link_delays.insert(name.into(), Duration::from_millis(6));
+    }
+    let simulation = &mut start_simulation(spec);
+    simulation.set_cluster_capacity(Capacity::from_rate(capacity_per_s, 2));
+    run_sessions(simulation, "main", RATE_PER_S, 1500);
+    let first = run_sessions(simulation, "main", RATE_PER_S, 100).start;
+    let replicas = [("east-1", 0), ("east-1", 1), ("west-1", 0), ("west-1", 1)];
+    replicas.iter().for_each(|&(name, replica)| simulation.inject_fault(name, replica, fault));
+    run_sessions(simulation, "main", RATE_PER_S, duration_ms);
+    for (name, replica) in replicas {
+        simulation.inject_fault(name, replica, Fault::Crash);
+        run_sessions(simulation, "main", RATE_PER_S, 120);
+        simulation.clear_faults(name, replica);
+    }
+    let end = run_sessions(simulation, "main", RATE_PER_S, 800).end;
+    simulation.wait_for_calls(first..end)
+}
+
+#[test]
+fn short_outage_of_two_signers_costs_no_session() {
+    for case @ (fault, coordinator_count, capacity_per_s) in
+        [(Fault::Pause, 1, 4000), (Fault::Pause, 3, 3300), (Fault::Crash, 1, 3300)]
+    {
+        let entries = run_short_outage(fault, 1000, coordinator_count, capacity_per_s);
+        assert_answers(&entries, &["ok"], case);
+    }
+}
+
+#[test]
+fn sessions_that_expire_as_an_outage_ends_name_no_healthy_child() {
+    let entries = run_short_outage(Fault::Pause, 1400, 3, 3300);
+    let counts = count_answers(&entries);
+    let is_expected = |answer: &String| answer == "ok" || answer.contains(" regions");
+    assert!(counts.len() > 1 && counts.keys().all(is_expected), "{counts:?}");
 }
 
 #[test]
