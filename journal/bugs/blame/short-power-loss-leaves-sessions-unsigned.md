@@ -15,12 +15,12 @@ by the recent rate, and after an outage the rate says nothing about the child.
    that of the earlier load, lowered by the stall.
 3. The oldest calls have about 0.4 s left, so the backlog is served newest first, and they expire.
 4. Such a call names the child that blocked its tree for most of its time. Only each child's latest blocking period was kept, so a short one after the return displaced the outage, and
-   the call named whichever pool was empty last.
+   the call named whichever pool was empty last. A call that started late always did.
 
 The question for one machine with 32 idle cores was where the time goes after the signers return. A development build of ceed05a4 saturates that machine below 4,000 sessions/s, so it ran at
 1,200 and 1,800. Its metrics showed step 1: in most outages a coordinator's window for `regions` fell from several hundred to 18. The script's outage lasts about 1.35 s, since it waits 0.1 s after each kill.
 
-**Fix** A window has no queue time until its run has lasted 500 ms, so the median latency decides until then, as at 21bc6881. A tree keeps the 32 latest blocking periods of each child.
+**Fix** A window has no queue time until its run has lasted 500 ms, so the median latency decides until then, as at 21bc6881. A tree keeps the 32 latest blocking periods of each child, which a late start consults too.
 The table has the unsigned sessions of about 3,200 in the simulator, at 1,300 sessions/s.
 
 | Order of the backlog | Power loss, capacity 4,000/s | Power loss, 3,300/s, three coordinators | Kill, 3,300/s |

@@ -577,6 +577,8 @@ impl Dispatcher {
         if is_too_late {
             return self.deny_slot(id, self.explain_expiry(now, &applicant.demand, child_id));
         }
+        let child_id =
+            child_id.map(|id| self.blockers.find_main_blocker(tree, origin.opened_at..now, id));
         if let Some(child_id) = child_id.filter(|_| remaining < half_timeout) {
             self.rounds.events.push_back((id, Event::Delayed(child_id)));
         }
@@ -584,7 +586,6 @@ impl Dispatcher {
         if let Some(child_id) = child_id
             .filter(|_| *is_first && is_session && now - origin.opened_at >= MIN_REPORTED_WAIT)
         {
-            let child_id = self.blockers.find_main_blocker(tree, origin.opened_at..now, child_id);
             let wait = self.rounds.delays.describe_wait(
                 child_id,
                 origin.opened_at..now,
