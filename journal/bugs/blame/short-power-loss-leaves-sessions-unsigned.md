@@ -36,12 +36,15 @@ The table has the unsigned sessions of about 3,200 in the simulator, at 1,300 se
 - No queue time at all brings back [expired attempts under overload](overload-expires-admitted-attempts.md).
 - None for 1 s lowered the goodput of an overloaded distant leaf below its test's limit, with two of four seeds. The other two fail without any change.
 - Starting the earliest call that has enough time, also before the first delivery, cut the first column only to 56 by itself. Added to the fix, it cut the losses of an outage that is 400 ms longer from
-  1,090 to below 650. But it lowered that leaf's goodput too.
+  1,090 to below 650. But it lowered that leaf's goodput too. The figure of 650 is for 1 s in place of 500 ms.
 
-**Open** Step 1 remains, and the code of 21bc6881 has it too. The window needs about five round trips to grow again. It could be kept when a withdrawal explains the failures.
+**Open** Once the oldest call lacks time, the whole backlog is still served newest first. With other arrival times than the table's, the kill left 524 sessions unsigned despite the fix. It left none with
+the last rejected option and 1 s. `recovery::outage_costs_only_the_sessions_that_it_outlasts` is the expected failure.
+
+Step 1 remains, and the code of 21bc6881 has it too. The window needs about five round trips to grow again. It could be kept when a withdrawal explains the failures.
 
 **Wrong guesses** The withdrawal that a standby's return causes, and its hedges. Both occur, but in the simulator cost no session once the order is right.
 
 **Cost** In the first 500 ms after a stall, an overloaded child may get attempts that lack time.
 
-**Tests** `recovery::short_outage_of_two_signers_costs_no_session`, `recovery::sessions_that_expire_as_an_outage_ends_name_no_healthy_child` and `queue_time_is_unknown_at_the_start_of_each_run`.
+**Tests** `recovery::short_power_loss_of_two_signers_costs_no_session`, `recovery::sessions_that_expire_as_an_outage_ends_name_no_healthy_child` and `queue_time_is_unknown_at_the_start_of_each_run`.
