@@ -18,6 +18,7 @@ Culprits, admission, retries and overload.
 - [`audit open` printed an undocumented reason](audit-open-prints-removed-reason.md)
 - [A blocked takeover names no culprit](blocked-takeover-names-no-culprit.md)
 - [A burst outlasts the queue of a low rate limit](burst-outlasts-rate-limit-queue.md)
+- [Bursts of erasures, releases and queries bypass admission](bursts-bypass-admission.md)
 - [A check records a holder that has returned](check-records-returned-holder.md)
 - [The simulator did not attribute an idle clone's late conflict to the clone](checker-misses-late-conflict-of-a-clone.md)
 - [The loser of a race names a healthy holder without replica tags as `unavailable`](checker-rejects-unknown-consumed-part.md)
@@ -47,6 +48,7 @@ Culprits, admission, retries and overload.
 - [Retries kept an approver overloaded](pause-keeps-approver-overloaded.md)
 - [A stale finding named a healthy leaf](paused-group-blames-healthy-child.md)
 - [A paused leaf below an own auditor is often not recorded](paused-leaf-below-own-auditor-is-late.md)
+- [One compromised parent or child stalls other trees](peer-flood-stalls-other-trees.md)
 - [A coordinator forgot its peers](peer-status-expiry-blames-healthy-child.md)
 - [The dialer's backoff counted as the child's silence](redial-backoff-blames-recovered-node.md)
 - [A flood of refused reservations delays ordinary sessions](refusal-flood-delays-sessions.md)
@@ -60,9 +62,11 @@ Culprits, admission, retries and overload.
 - [A repeated check reused a booking that had left the backlog](repeated-check-reuses-drained-booking.md)
 - [A second partition counted as overload](repeated-partition-rejects-calls.md)
 - [A replica hides a dead holder below an old group](replica-hides-dead-holder-below-old-group.md)
+- [Retries exhaust a sibling's rate limit, and name it](retries-blame-rate-limited-sibling.md)
 - [Retries kept the rate limits exhausted](retries-keep-rate-limits-exhausted.md)
 - [A short session just after a partition recorded a healthy node](short-call-after-partition-is-recorded.md)
 - [A short call behind stalled attempts names an ancestor of the late leaf](short-call-names-an-ancestor.md)
+- [After a short power loss, the oldest waiting sessions started last and expired](short-power-loss-leaves-sessions-unsigned.md)
 - [One short timeout collapsed the throughput of a tree whose latency varies](short-timeout-collapses-throughput.md)
 - [Calls with a short timeout were rejected below the capacity](short-timeouts-are-rejected-below-capacity.md)
 - [A sibling's refusals made a stalled child look overloaded](sibling-refusals-hide-stall.md)
@@ -89,3 +93,4 @@ Culprits, admission, retries and overload.
 - [An overload of sessions with reserved nonces collapses the goodput](unlimited-checks-collapse-goodput.md)
 - [A waiting repeat named nobody](waiting-repeat-names-no-culprit.md)
 - [A withheld record names no culprit](withheld-record-names-no-culprit.md)
+- [A witness's restart silences a signer with many reservations](witness-restart-silences-full-signer.md)

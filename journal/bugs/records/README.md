@@ -17,6 +17,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A backup read a directory that was not in use](backup-reads-stale-directory.md)
 - [A blocked bookmark file leaves the coordinator ready](blocked-bookmark-file-stays-ready.md)
 - [A cascading standby becomes a second primary](cascading-standby-is-second-primary.md)
+- [A clock that was behind advanced expiry](clock-behind-advances-expiry.md)
 - [A clock behind the horizon admits an older store](clock-behind-horizon-accepts-older-store.md)
 - [A clone's write intent was acknowledged on its fork](clone-intent-is-acknowledged-on-its-fork.md)
 - [A copy without the last answers is accepted](copy-without-last-answer-is-accepted.md)
@@ -31,6 +32,7 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A dumped position covers later records](dumped-position-covers-later-record.md)
 - [A store that was recovered with an earlier audit key was refused later](earlier-audit-key-refuses-recovered-store.md)
 - [A failover undid an erasure that no child knew of](erasure-without-children-is-lost.md)
+- [Retention keeps a consumed reservation, and a closed ID's insertion is retried forever](expired-and-absent-are-confused.md)
 - [An expired bookmark blocked a full member's lookups](expired-bookmark-blocks-full-member.md)
 - [An expired certificate blocked a backup](expired-certificate-blocks-backup.md)
 - [A repeat returned a result that a lookup called expired](expired-session-is-served-by-repeat.md)
@@ -78,21 +80,27 @@ Rollbacks, failovers, erasure and retention. Many entries concern bookmarks, whi
 - [A reopened store skipped the bookmarks](reopened-store-skips-bookmarks.md)
 - [A repeat waited behind a stalled call, although its session was recorded](repeat-misses-recorded-session.md)
 - [A repeat for a removed tree is rejected](repeat-of-unconfigured-tree-is-rejected.md)
+- [A repeated recovery closed every ID of a complete store](repeated-recovery-closes-all-ids.md)
 - [A repeated recovery ignored its options](repeated-recovery-ignores-options.md)
 - [A repeat answered `failed` for a recorded reservation](repeated-reservation-fails-on-follower.md)
+- [`--replace-witnesses` overlooked witnesses with their successors' names](replaced-witnesses-with-same-names.md)
 - [A replica without the bookmark admits an older store](replica-without-bookmark-admits-old-store.md)
 - [One replica per child ended the collection](restarted-replica-ends-bookmark-collection.md)
 - [A restore kept the records of an earlier drill](restore-keeps-records-of-earlier-drill.md)
 - [A resumed coordinator hid its own later bookmark](resumed-coordinator-hides-own-bookmark.md)
 - [A resumed coordinator serves its old store](resumed-coordinator-serves-old-store.md)
+- [Retention fell ever further behind channel updates](retention-falls-behind-channel-updates.md)
 - [Retention trusts the clock of a store's first start](retention-trusts-clock-of-first-start.md)
 - [Retention trusts the clock of the previous start](retention-trusts-clock-of-previous-start.md)
+- [A reused `--id-prefix` let an ID sign twice](reused-prefix-signs-id-twice.md)
 - [A reused process ID refuses a correct promotion](reused-sender-pid-refuses-promotion.md)
 - [Row-level security hid records](row-security-hides-records.md)
+- [Two clock errors of 3 s expired everything](second-clock-step-expires-new-ids.md)
 - [A second PostgreSQL primary goes unnoticed](second-primary-goes-unnoticed.md)
 - [Sessions were confirmed into a deleted log](signs-after-store-is-deleted.md)
 - [One PostgreSQL table was checked, and another used](size-probe-skips-bookmark-check.md)
 - [An erasure with a slow read erases a later session](slow-read-erases-later-session.md)
+- [A sweep deleted a reservation at the moment that it ended](sweep-deletes-reservation-as-it-ends.md)
 - [After a takeover, the audit logs do not join](takeover-breaks-audit-join.md)
 - [An unknown audit key admits an old store](unknown-audit-key-admits-old-store.md)
 - [An upgrade accepted an older copy of the store](upgrade-accepts-older-copy.md)

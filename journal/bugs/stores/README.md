@@ -13,11 +13,14 @@ RocksDB, PostgreSQL, Raft and backups.
 ## Index
 
 - [A coordinator's archive held the key of earlier backups](archive-holds-earlier-backup-key.md)
+- [A backup during or after a long snapshot lost confirmed sessions](backlog-of-intents-loses-sessions.md)
 - [A backup called a healthy store corrupt](backup-calls-healthy-store-corrupt.md)
 - [Backups failed on ordinary file systems, passphrases and secrets](backup-files-and-passphrases.md)
 - [A follower with a blocked disk stopped retention](blocked-follower-stops-retention.md)
 - [`store channels` omits the open channels of a renamed tree](channel-list-omits-renamed-tree.md)
 - [`store channels` trusts an older copy of a PostgreSQL store](channel-list-trusts-older-postgres.md)
+- [A complete backup counted as a fork](complete-backup-counts-as-fork.md)
+- [Too little space for the Raft log's conversion stopped a member](conversion-without-space-stops-member.md)
 - [A corrupt block stopped nearly all signing](corrupt-block-fails-unrelated-sessions.md)
 - [A corrupt block keeps erased signatures on disk](corrupt-block-keeps-erased-signature.md)
 - [A corrupt block raised no alert](corrupt-block-raises-no-alert.md)
@@ -35,6 +38,8 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A failed background sync stopped purges](failed-background-sync-stops-purge.md)
 - [The file limit failed a read of a nearly full store](file-limit-fails-read-of-full-store.md)
 - [Each flush stalled the replicated store](flush-stalls-commits.md)
+- [A follower's list omitted answered sessions](follower-list-omits-sessions.md)
+- [A follower that could not commit stayed ready](follower-without-quorum-stays-ready.md)
 - [A full member blocked a healthy majority](full-member-blocks-healthy-majority.md)
 - [A full member withholds a committed erasure](full-member-withholds-committed-erasure.md)
 - [A full PostgreSQL disk rejected lookups](full-postgres-disk-rejects-lookups.md)
@@ -46,7 +51,13 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A coordinator aborted near the thread limit](known-29-store-open-aborts-at-thread-limit.md)
 - [Servers dropped live peers and kept dead connections](known-30-replication-port-limits.md)
 - [Full members withhold confirmed records](lagging-quorum-withholds-confirmed-record.md)
+- [A returning member stopped the majority that had the confirmed records](later-term-stops-confirmed-majority.md)
+- [Each change of the leader restarts a snapshot](leader-changes-restart-snapshot.md)
 - [A member of another store stops healthy members](member-of-another-store-stops-healthy-members.md)
+- [A recovered fork without all write intents kept an unconfirmed record](missing-intent-keeps-fork-record.md)
+- [A member's start, a backup as root or a small disk blocked a move or revert](move-and-revert-get-stuck.md)
+- [`store move` reported success without a store at its destination](move-reports-false-success.md)
+- [Two moves to one volume destroyed a store](moves-to-one-volume-destroy-store.md)
 - [`store channels` omitted an open channel](open-channel-is-not-listed.md)
 - [A partial backup blocks the later ones](partial-backup-blocks-later-backups.md)
 - [A partial backup hid a gap in the log or the manifest](partial-backup-skips-damaged-log.md)
@@ -58,19 +69,25 @@ RocksDB, PostgreSQL, Raft and backups.
 - [A coordinator stayed ready without its synchronous standby](ready-without-synchronous-standby.md)
 - [A coordinator exited while its standby had yet to reconnect](reconnecting-standby-blocks-start.md)
 - [A refused start converted an embedded store](refused-start-converts-embedded-store.md)
+- [A quorum with current disks did not rejoin](rejoin-waits-for-absent-members.md)
 - [A removal left a store without a working majority](remove-counts-member-without-records.md)
 - [A repeated release that finds the disk full hides its record](repeated-release-on-full-disk-hides-record.md)
 - [A repeated removal reported a failure](repeated-remove-reports-failure.md)
+- [A repeated `store revert` ignored its input](repeated-revert-ignores-input.md)
 - [A replaced block keeps an erased signature](replaced-block-keeps-erased-signature.md)
 - [A replicated store never deleted a write intent](replicated-store-keeps-write-intents.md)
+- [`store channels` omits an open channel whose loss has expired](retention-hides-open-channel.md)
 - [A returning member stopped the majority that had rejoined without it](returning-member-stops-rejoined-majority.md)
+- [`store revert` on one member stopped a healthy majority](revert-fences-healthy-majority.md)
 - [SIGTERM was ignored during start-up](sigterm-ignored-during-start.md)
 - [One coordinator's slow link blocked another's inserts](slow-postgres-link-blocks-other-coordinator.md)
 - [Slow syncs prevented every election](slow-syncs-prevent-election.md)
 - [Each new table file was written twice](snapshots-rewrite-new-table-files.md)
+- [A crash between the parts of an insertion removed sessions from the history](split-insertion-omits-sessions.md)
 - [A text file passed for a write-ahead log](text-log-refuses-intact-store.md)
 - [A torn manifest tail blocked every start](torn-manifest-tail-blocks-start.md)
 - [An undecided horizon failed all lookups of UUIDv7 IDs](undecided-horizon-blocks-lookups.md)
 - [A full member answers no lookup after the leader's crash](undecided-position-blocks-full-member.md)
 - [A crash during a flush can prevent the backup of a store with a missing table file](unfinished-flush-blocks-partial-backup.md)
 - [Replacing two witnesses stopped the other coordinators](witness-change-stops-other-coordinators.md)
+- [No store witness was admitted while another was down](witness-change-waits-for-silent-witness.md)
