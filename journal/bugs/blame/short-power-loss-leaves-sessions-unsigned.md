@@ -29,7 +29,14 @@ The table has the unsigned sessions of about 3,200 in the simulator, at 1,300 se
 | No queue time at all | 0 | 0 | 0 |
 | **None in a run's first 500 ms** | 0 | 0 | 0 |
 
-**The load script was not run on the fixed build.**
+The load script then ran on 32 cores with development builds at 1,200 sessions/s, alternately, three times each. Such a build has a latency of about 120 ms there, and the outage leaves about 400 ms.
+
+| Build | Unsigned sessions in nine outages | Culprits outside the stopped signers' paths |
+|---|---|---|
+| ceed05a4 | 591, 0, 0, 672, 0, 44, 573, 185, 57 | In three outages |
+| 6e56ee52 | 0, 0, 0, 0, 0, 8, 112, 493, 52 | None among each outage's four most frequent answers |
+
+So the losses are fewer, but not gone. The fix has not run as a release build at 4,000 sessions/s.
 
 **Rejected**
 
