@@ -78,6 +78,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
     let workers = configure_arithmetic(&config.node)?;
     let key = load_key(&config_path)?;
     let enrollments = load_enrollments(&config.enrollments, key.public_key(), &config.parents)?;
+    let audit_log = config.audit_log.as_ref().map(AuditLog::open).transpose()?;
     // On an overlay file system, this first write changes what `describe_replica` returns.
     let version_file = VersionFile::open(&config_path);
     let replica_id = Sha256::digest(describe_replica(&config_path, config.listen)).into();
@@ -85,7 +86,7 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
         public_key: key.public_key(),
         enrollment_file: EnrollmentFile::new(key.public_key(), enrollments.clone()),
         approver: Approver::new(credentials.clone()),
-        audit_log: config.audit_log.as_ref().map(AuditLog::open).transpose()?,
+        audit_log,
         freeze_file: OwnerRequest::Freeze.get_marker(&config_path),
         cordon: Cordon::new(&config_path, config.cordoned),
         replication: Replication::new(&config),

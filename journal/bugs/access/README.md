@@ -40,6 +40,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [The approver's errors for destinations named the wrong cause](destination-errors-name-wrong-cause.md)
 - [Distinct lookups fill the audit spool](distinct-lookups-fill-audit-spool.md)
 - [The manual's blocks overwrote the backup passphrase](documented-blocks-destroy-backup-passphrase.md)
+- [The bundle revokes a dropped client's first key, not its current one](dropped-client-keeps-rotated-key.md)
 - [An earlier self-freeze hides a saved freeze](earlier-self-freeze-hides-saved-freeze.md)
 - [`enroll` could not change trees with equal children](enroll-cannot-change-aliased-trees.md)
 - [`enroll` wrote an invalid configuration](enroll-writes-invalid-config.md)
@@ -51,8 +52,10 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [A failed reload refused a tree that both policies permit](failed-reload-refuses-permitted-tree.md)
 - [A restart loses audit lines that neither the log nor its spool accepted](failed-spool-loses-audit-lines.md)
 - [A failing audit log hid recorded sessions](failing-audit-log-hides-recorded-session.md)
+- [`freeze` keeps failing after the manifest has changed a signer's witness](freeze-fails-after-witness-change.md)
 - [`freeze` succeeded while a replica kept signing](freeze-ignores-invalid-descriptor.md)
 - [`freeze` succeeded while another replica signed](freeze-misses-replica.md)
+- [`freeze` fails for a replica that no file lists](freeze-waits-for-dropped-replica.md)
 - [A frozen signer issued reservations](frozen-signer-issues-reservations.md)
 - [A frozen signer released its kept reply](frozen-signer-releases-kept-reply.md)
 - [Polling exhausts the audit spool on a full disk](full-disk-exhausts-audit-spool.md)
@@ -66,6 +69,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [An invalid enrollment blocks the removal of another](invalid-enrollment-blocks-removal-of-another.md)
 - [An invalid `parents` dropped valid enrollments](invalid-parents-drop-enrollments.md)
 - [An invalid TLS file did not stop the rest of a reload](invalid-tls-file-applies-whole-reload.md)
+- [An invented commitment fee hides a splice-out](invented-fee-hides-splice-out.md)
 - [Revoking a node's own key lifts the revocations that it had signed](key-rotation-lifts-revocation.md)
 - [A killed `certificate install` leaves a copy of both keys](killed-install-leaves-key-copy.md)
 - [An intermediate CA in PostgreSQL's CA file was a trust anchor](known-14-intermediate-ca-is-trust-anchor.md)
@@ -113,6 +117,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [A repeated restore block stopped the coordinator](repeated-restore-block-stops-coordinator.md)
 - [Two of the manual's scripts fail where they should go on](repeated-runbook-blocks-fail.md)
 - [A repeated step of "A stolen TLS key" drops appended certificates](repeated-step-drops-stolen-certificate.md)
+- [A restored replica signs beside a frozen sibling that lists it](replica-ignores-unlisted-frozen-sibling.md)
 - [A new replica kept the original's TLS key](replica-keeps-original-tls-key.md)
 - [A replica truncated the original's audit log](replica-truncates-shared-audit-log.md)
 - [Replicas with equal names freeze each other](replicas-with-equal-names-freeze-each-other.md)
@@ -121,6 +126,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [A restore from before a witness's replacement lifted a freeze](restore-with-former-witness-lifts-freeze.md)
 - [One restore of a host reuses a nonce](restored-host-reuses-nonce.md)
 - [A restored machine repeats TLS record nonces](restored-machine-repeats-record-nonces.md)
+- [A signer that was rebuilt from a backup forgets its former witnesses](restored-signer-forgets-former-witness.md)
 - [A returning witness freezes a resumed signer again](returning-witness-freezes-resumed-signer.md)
 - [A reused tree name granted the former tree's records](reused-tree-name-grants-former-records.md)
 - [The review listed no change once the directories had moved](review-omits-changes-of-moved-directories.md)
@@ -145,8 +151,10 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [A snapshot of a stopping signer skips the comparison of its settings](snapshot-during-shutdown-skips-comparison.md)
 - [A snapshot of another execution lifts a saved freeze](snapshot-of-other-execution-lifts-freeze.md)
 - [A node spliced a channel's balance into a channel to itself](splice-into-own-channel-bypasses-limits.md)
+- [A splice-out lets the wallet fund a node's channel to itself](splice-out-offsets-funding-limit.md)
 - [The audit spool has no reserve after a start on a full disk](spool-keeps-no-reserve-after-full-start.md)
 - [A stolen TLS key survived the runbook](stolen-signer-key-survives-runbook.md)
+- [`process stop` leaves a node running after its parent directory was replaced](stop-misses-node-of-renamed-parent.md)
 - [A stray line makes a failed reload ignore the list before it](stray-line-blocks-multiline-list.md)
 - [A failed reload that swaps two trees' names leaves a client the old key](swapped-tree-names-keep-access.md)
 - [A line of `existing_channels_file` that matched nothing lifted the channel's limit](unmatched-line-lifts-channel-limit.md)

@@ -31,6 +31,7 @@ Reserved nonces, their quotas and their release.
 - [A group that lacks its part hides the fault of a signer below it](dead-group-replica-hides-signer-fault.md)
 - [Sessions for a dead replica's nonces block those of its sibling](dead-replica-blocks-reservations-of-sibling.md)
 - [A device without an Announcement lost reservations](device-without-announcement-loses-reservations.md)
+- [If one address reaches different replicas, a coordinator's outage loses its reservations](equal-address-loses-reservation.md)
 - [A session in a tree with an equal group lost its reservation](equal-group-loses-reservation.md)
 - [The end of a reservation cancels the one with the same ID in another store](equal-nonce-id-cancels-reservation-of-other-store.md)
 - [An expired session stranded its nonce](expired-session-strands-claimed-nonce.md)

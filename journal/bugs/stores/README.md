@@ -14,13 +14,16 @@ RocksDB, PostgreSQL, Raft and backups.
 
 - [A coordinator's archive held the key of earlier backups](archive-holds-earlier-backup-key.md)
 - [A backup during or after a long snapshot lost confirmed sessions](backlog-of-intents-loses-sessions.md)
+- [After an upgrade from ceed05a4, a restore discards confirmed sessions from before the upgrade](backup-after-upgrade-loses-old-sessions.md)
 - [A backup called a healthy store corrupt](backup-calls-healthy-store-corrupt.md)
 - [Backups failed on ordinary file systems, passphrases and secrets](backup-files-and-passphrases.md)
+- [`backup save` succeeds without the records if `config.toml` is absent](backup-without-config-omits-store.md)
 - [A follower with a blocked disk stopped retention](blocked-follower-stops-retention.md)
 - [`store channels` omits the open channels of a renamed tree](channel-list-omits-renamed-tree.md)
 - [`store channels` trusts an older copy of a PostgreSQL store](channel-list-trusts-older-postgres.md)
 - [A complete backup counted as a fork](complete-backup-counts-as-fork.md)
 - [Too little space for the Raft log's conversion stopped a member](conversion-without-space-stops-member.md)
+- [After a corrected clock error, sessions are dated ahead until retention's wait ends](corrected-clock-dates-sessions-ahead.md)
 - [A corrupt block stopped nearly all signing](corrupt-block-fails-unrelated-sessions.md)
 - [A corrupt block keeps erased signatures on disk](corrupt-block-keeps-erased-signature.md)
 - [A corrupt block raised no alert](corrupt-block-raises-no-alert.md)
@@ -79,6 +82,7 @@ RocksDB, PostgreSQL, Raft and backups.
 - [`store channels` omits an open channel whose loss has expired](retention-hides-open-channel.md)
 - [A returning member stopped the majority that had rejoined without it](returning-member-stops-rejoined-majority.md)
 - [`store revert` on one member stopped a healthy majority](revert-fences-healthy-majority.md)
+- [`store revert` restores outside the volume if the store's link leads to its root](revert-leaves-linked-volume.md)
 - [SIGTERM was ignored during start-up](sigterm-ignored-during-start.md)
 - [One coordinator's slow link blocked another's inserts](slow-postgres-link-blocks-other-coordinator.md)
 - [Slow syncs prevented every election](slow-syncs-prevent-election.md)

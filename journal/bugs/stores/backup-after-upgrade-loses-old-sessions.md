@@ -8,6 +8,6 @@ had confirmed, whatever their age is. They answer `expired`. That release alone 
 **Cause** An intent's ID now starts with 0xff, the branch and the commit count (`durability/intents.rs`), so that a deletion of the lowest keys takes an intent before its acknowledgement. One in 256 of the random IDs of
 ceed05a4 starts with 0xff too, and sorts above all new ones. Under load no deletion reaches it. A search acknowledges it every 10 s, and the next deletion removes that acknowledgement (`durability/intent_log.rs`).
 
-**Fix** **Open.** Let a search delete each confirmed intent whose key is above those that it would create now, or give new IDs a prefix that no random one has.
+**Fix** New IDs start with four bytes 0xff, which one random ID in 2^32 does. That leaves one byte for the branch, so the order of IDs follows only the commit count after 255 recoveries.
 
-**Tests** The scenario backup_after_upgrade_loses_old_sessions is expected to fail. It needs `nestsig-ceed05a4` in `NESTSIG_RELEASED_DIR`.
+**Tests** `new_id_is_above_a_million_random_ids`. The scenario `test_backup_after_upgrade_loses_old_sessions` needs `nestsig-ceed05a4` in `NESTSIG_RELEASED_DIR`, and is skipped in CI.

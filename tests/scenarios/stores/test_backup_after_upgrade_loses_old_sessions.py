@@ -14,7 +14,7 @@ import time
 import pytest
 
 from support.api import count_answers, open_connection, send_call
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.bench import sign_at_least, start_bench
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, find_release, run_setup_command
@@ -44,7 +44,6 @@ def upgrade_process(cluster, process):
     start_processes(cluster, [process])
 
 
-@known_issue
 def test_backup_after_upgrade_loses_old_sessions():
     cluster = create_two_signer_cluster("--max-batch-delay-us", 0)
     cluster.command[0] = BINARY if IS_CONTROL else OLD_BINARY

@@ -101,9 +101,14 @@ impl Balance {
         increase_sat
     }
 
+    /// Returns the part of the cost that our lowest balance pays. A node can invent any further one.
+    pub(super) fn compute_paid_cost(&self) -> u64 {
+        self.cost_sat.min(self.lowest_sat)
+    }
+
     /// Returns the least that the output returns to us after its costs.
     pub(super) fn compute_retained_amount(&self) -> u64 {
-        self.lowest_sat.saturating_sub(self.cost_sat)
+        self.lowest_sat - self.compute_paid_cost()
     }
 
     /// Returns what a splice takes from the output. Its cost has been counted, so up to that much of

@@ -106,7 +106,7 @@ fn plan_wallet_spend(batch: &Batch, spend: &WalletSpend) -> Result<Effects> {
         let funded_sat = funding.funded_sat.unwrap_or(balance.compute_retained_amount());
         funding_sat += coin.amount_sat;
         retained_sat += funded_sat;
-        cost_sat += balance.cost_sat;
+        cost_sat += balance.compute_paid_cost();
         if funding.funded_sat.replace(funded_sat).is_none() {
             effects.fundings.push((key, funding));
         }
@@ -115,6 +115,12 @@ fn plan_wallet_spend(batch: &Batch, spend: &WalletSpend) -> Result<Effects> {
     let mut own_input_sat: u64 = spend.inputs.iter().map(|input| input.amount_sat).sum();
     if !spend.unlisted_outputs.is_empty() {
         for (_, Funding { capacity_sat, balance, .. }) in find_fundings(batch, &spend.inputs)? {
+            // Otherwise the channel's capacity would offset the funding of another output.
+            let output_count = spend.unlisted_outputs.len();
+            ensure!(
+                output_count == 1,
+                "expected the splice to fund 1 registered output, got {output_count}"
+            );
             let share_sat = balance.map_or(0, |balance| balance.compute_spliced_amount(cost_sat));
             own_input_sat -= capacity_sat - share_sat;
             funding_sat = funding_sat.saturating_sub(capacity_sat);
@@ -158,7 +164,7 @@ fn plan_channel_action(
             let (new_key, mut new_funding) = find_splice_output(batch, key, splice)?;
             let balance = funding.get_open_balance()?;
             let new_balance = new_funding.get_open_balance().context("the splice's output")?;
-            let spliced_sat = balance.compute_spliced_amount(new_balance.cost_sat);
+            let spliced_sat = balance.compute_spliced_amount(new_balance.compute_paid_cost());
             let remaining_sat = spliced_sat.saturating_sub(splice.returned_sat);
             let retained_sat = remaining_sat.min(new_balance.compute_retained_amount());
             let total =

@@ -14,11 +14,13 @@ use nestsig_wire::{DecodeError, Reader, put_bytes};
 use super::StoreOperation;
 
 const FORMAT_VERSION: u8 = 1;
+/// The IDs of release ceed05a4 are hashes. One above the new IDs would outlast its acknowledgement.
+const ID_PREFIX: [u8; 4] = [0xff; _];
 /// The most intents that one acknowledges. Further ones wait for the next.
 pub(super) const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 
-/// The end of an intent's key: the byte 0xff, the big-endian branch (2 bytes) and commit count (6) that its writer
-/// knew to be confirmed, and a hash (7). Those of release ceed05a4 are hashes, and so mostly lower.
+/// The end of an intent's key: [`ID_PREFIX`], the big-endian branch (1 byte) and commit count (5) that its writer
+/// knew to be confirmed, and a hash (6).
 pub(super) type IntentId = [u8; 16];
 
 /// Tells the value of an insertion from one that its key already had.
@@ -53,9 +55,9 @@ impl Intent {
         });
         put_list(&mut buffer, &self.acknowledged_ids, |id, buffer| buffer.put_slice(id));
         let hash = hash_parts("nestsig/intent-id", &[nonce, &buffer]);
-        let branch = u16::try_from(confirmed.branch).unwrap_or(u16::MAX).to_be_bytes();
+        let branch = u8::try_from(confirmed.branch).unwrap_or(u8::MAX);
         let commit_count = confirmed.heads.count_commits().to_be_bytes();
-        let bytes = [&[0xff], &branch[..], &commit_count[2..], &hash].concat();
+        let bytes = [&ID_PREFIX[..], &[branch], &commit_count[3..], &hash].concat();
         let id = std::array::from_fn(|index| bytes[index]);
         (id, Entry::new(encode_intent_key(&id), buffer))
     }
@@ -92,5 +94,19 @@ impl Page {
 
     pub(super) fn create_read(&self) -> StoreOperation {
         StoreOperation::Read(self.ids.iter().map(encode_intent_key).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_id_is_above_a_million_random_ids() {
+        let intent = Intent { records: Vec::new(), acknowledged_ids: Vec::new() };
+        let (id, _) = intent.encode_entry(&Checkpoint::default(), b"nonce");
+        for index in 0..1_000_000_u32 {
+            assert!(hash_parts("test", &[&index.to_be_bytes()])[..id.len()] < id[..], "{index}");
+        }
     }
 }
