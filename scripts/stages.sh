@@ -16,6 +16,16 @@ start_stage() {
   stage_pids+=($!)
 }
 
+# Like start_stage, but COMMAND only gets the CPU time that tests leave.
+start_idle_stage() {
+  start_stage "$1" run_at_idle_priority "${@:2}"
+}
+
+run_at_idle_priority() {
+  chrt --idle --pid 0 "$BASHPID"
+  "$@"
+}
+
 # Waits for the started stages and prints their outputs. Fails if one of them has.
 finish_stages() {
   local index failed_names=()
@@ -63,14 +73,13 @@ build_release() {
   rm -r "$directory/source" "$directory/build"
 }
 
-# Starts the builds of the programs that the scenarios run. No other build replaces them.
-start_scenario_builds() {
-  start_stage scenario-build cargo build --locked --release --target-dir "$target_directory/scenarios" \
+build_scenario_programs() {
+  cargo build --locked --release --target-dir "$target_directory/scenarios" \
     --package nestsig --package nestsig-approver --features nestsig/fault-injection
-  start_stage release-build build_release
 }
 
-start_test_builds() {
-  start_stage test-build cargo test --locked --workspace --all-features --tests --no-run
-  start_scenario_builds
+# Starts the builds of the programs that the scenarios run. No other build replaces them.
+start_scenario_builds() {
+  start_idle_stage scenario-build build_scenario_programs
+  start_idle_stage release-build build_release
 }

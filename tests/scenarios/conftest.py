@@ -17,7 +17,7 @@ from support.assertions import PromiseViolationError
 
 CORES_PER_SCENARIO = 4
 # A scenario without load uses a quarter of one core, on average.
-IDLE_SCENARIOS_PER_CORE_SET = 3
+IDLE_SCENARIOS_PER_CORE_SET = 5
 TIMEOUT_S = 300
 # The shell stays the namespace's first process, which reaps orphans.
 NAMESPACE_COMMAND = [
