@@ -4,18 +4,20 @@ use std::num::NonZeroU16;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use nestsig_config::{Name, files};
+use nestsig_config::{HexBytes, Name, files};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType, IsCa, Issuer,
     KeyUsagePurpose,
 };
 use time::{Duration, OffsetDateTime};
 
-use crate::certificate::build_node_parameters;
+use crate::certificate::{build_node_parameters, compute_certificate_pin};
 use crate::file_names::CA_CERTIFICATE;
 use crate::tls_key::TlsKey;
 
 const CA_KEY: &str = "ca.key";
+/// Has the file `NAME/PIN.crt` for each key that `ca issue` has certified.
+const ISSUED_DIRECTORY: &str = "issued";
 const CA_VALIDITY_DAYS: u16 = 3650;
 const MIN_DEFAULT_VALIDITY_DAYS: NonZeroU16 = NonZeroU16::new(365).unwrap();
 const MAX_EXTRA_VALIDITY_DAYS: u32 = 30;
@@ -58,6 +60,32 @@ impl CertificateAuthority {
         let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key_pair)
             .with_context(|| format!("invalid {CA_CERTIFICATE} in {}", directory.display()))?;
         Ok(Self { issuer, certificate_pem })
+    }
+
+    /// Keeps `certificate_pem` in the CA's `directory`, so that the ceremony can revoke every key of `name`.
+    pub fn record_certificate(directory: &Path, name: &Name, certificate_pem: &str) -> Result<()> {
+        let name_directory = directory.join(ISSUED_DIRECTORY).join(name.as_str());
+        std::fs::create_dir_all(&name_directory)
+            .with_context(|| name_directory.display().to_string())?;
+        let path =
+            name_directory.join(format!("{}.crt", compute_certificate_pin(certificate_pem)?));
+        Ok(files::replace_public_file(&path, certificate_pem)?)
+    }
+
+    /// Returns the keys that the CA in `directory` has recorded for `name`.
+    pub(crate) fn list_recorded_pins(directory: &Path, name: &str) -> Result<Vec<HexBytes<32>>> {
+        let (name_directory, mut pins) = (directory.join(ISSUED_DIRECTORY).join(name), Vec::new());
+        if name_directory.try_exists()? {
+            for entry in
+                name_directory.read_dir().with_context(|| name_directory.display().to_string())?
+            {
+                let path = entry?.path();
+                if path.extension().is_some_and(|extension| extension == "crt") {
+                    pins.push(HexBytes(nestsig_tls::read_identity(&path)?.pin));
+                }
+            }
+        }
+        Ok(pins)
     }
 
     /// Returns a default lifetime of 365 to 395 days, at random, so that expiries are spread.

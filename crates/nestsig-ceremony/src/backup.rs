@@ -1,5 +1,5 @@
-//! A signer's backup: one age file with its key, configuration, enrollments, TLS identity, freeze
-//! and cordon.
+//! A signer's backup: one age file with its key, configuration, enrollments, TLS identity, freeze,
+//! cordon and former witnesses.
 //!
 //! No nonce is ever on disk, so restoring an old backup, or one backup twice, is safe.
 
@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use nestsig_config::{
-    Address, FormatVersion, KeyProtection, SecretBytes, SignerConfig, decrypt_secret, files,
+    Address, ConfigFields, FormatVersion, KeyProtection, SecretBytes, SignerConfig, WitnessPeer,
+    decrypt_secret, files,
 };
 use nestsig_host::owner::OUTDATED_CAUSE;
 use nestsig_host::owner::OwnerRequest::{Cordon, Freeze};
@@ -22,6 +23,8 @@ use crate::edit::encode_item;
 use crate::{Descriptor, NodeDirectory, WitnessDescriptor, file_names};
 
 const SPECIFICATION_VERSION: &str = "0.2.0";
+/// Names the signer's list of its current and former witnesses, beside its configuration.
+const WITNESS_LIST_EXTENSION: &str = "witnesses";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,6 +49,26 @@ struct Backup {
     /// The replica had stopped only itself, which must not become a freeze of its siblings.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_outdated: bool,
+    /// An older backup still asks them, so the restored signer gives them its freezes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_witnesses: Vec<WitnessEntry>,
+}
+
+/// A line of the signer's list of witnesses.
+#[derive(Clone, Serialize, Deserialize)]
+struct WitnessEntry {
+    witness: WitnessPeer,
+    /// Whether `freeze` may succeed while it does not answer.
+    is_notified: bool,
+    freeze_id: Option<String>,
+}
+
+/// Ignores invalid lines, as the signer does, since nothing may prevent a backup of the key.
+fn read_former_witnesses(config_path: &Path, config: &SignerConfig) -> Vec<WitnessEntry> {
+    let path = config_path.with_extension(WITNESS_LIST_EXTENSION);
+    let text = files::read_text(&path).unwrap_or_default();
+    let entries = text.lines().filter_map(|line| serde_json::from_str::<WitnessEntry>(line).ok());
+    entries.filter(|entry| !config.witnesses.contains(&entry.witness)).collect()
 }
 
 impl Backup {
@@ -168,6 +191,7 @@ impl NodeDirectory {
             secret_key: config.key.read_secret_key()?,
             is_frozen: freeze_file.is_set() && !is_outdated,
             is_outdated,
+            former_witnesses: read_former_witnesses(&config_path, &config),
             is_cordoned: Cordon.get_marker(&config_path).is_set(),
         })
     }
@@ -260,6 +284,10 @@ impl NodeDirectory {
                     )));
                 }
             }
+            // A further replica has no older backups, and the original still updates these witnesses.
+            if !options.is_replica {
+                directory.restore_former_witnesses(backup, options)?;
+            }
             // The original may have kept these files outside its directory.
             directory.edit_config(|config| {
                 config["enrollments"] = file_names::ENROLLMENTS.into();
@@ -308,6 +336,25 @@ impl NodeDirectory {
             }
             Ok(warnings)
         })
+    }
+
+    /// Must precede the replacement of the configuration's `witnesses`.
+    fn restore_former_witnesses(&self, backup: &Backup, options: &RestoreOptions) -> Result<()> {
+        let (config_path, mut entries) =
+            (self.join(file_names::CONFIG), backup.former_witnesses.clone());
+        if !options.witnesses.is_empty() {
+            // They were probably lost with the signer, so `freeze` must not depend on their answer.
+            let create_entry =
+                |witness| WitnessEntry { witness, is_notified: true, freeze_id: None };
+            let replaced = ConfigFields::read(&config_path)?.get::<Vec<WitnessPeer>>("witnesses");
+            entries.extend(replaced.into_iter().flatten().map(create_entry));
+        }
+        if !entries.is_empty() {
+            let lines = entries.iter().map(|entry| format!("{}\n", serde_json::json!(entry)));
+            let path = config_path.with_extension(WITNESS_LIST_EXTENSION);
+            files::create_public_file(&path, String::from_iter(lines))?;
+        }
+        Ok(())
     }
 
     /// Returns the descriptor's other addresses. Only the owner knows which replica is lost: one that is

@@ -183,6 +183,12 @@ pub(crate) fn verify_certificate(
         .with_context(|| format!("peers that trust {ca} would reject {certificate}"))
 }
 
+/// Returns the pin of the first certificate in `text`.
+pub(crate) fn compute_certificate_pin(text: &str) -> Result<HexBytes<32>> {
+    let block = pem::parse(text).context("expected a PEM certificate")?;
+    Ok(HexBytes(nestsig_tls::compute_pin(&block.contents().into())?))
+}
+
 /// Returns the DNS names and IP addresses in a certificate, other than its identity.
 pub(crate) fn read_hosts(path: &Path) -> Result<Vec<String>> {
     let leaf = nestsig_tls::read_certificates(path)?.swap_remove(0);

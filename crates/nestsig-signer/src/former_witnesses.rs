@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+use tonic::{Code, Status};
 
 use crate::link::RequestLink;
 
@@ -47,6 +48,9 @@ pub(crate) struct Entry {
     /// This process's freeze at the last attempt, if that has failed.
     #[serde(skip)]
     failure: Option<Option<FreezeId>>,
+    /// Whether its last answer was that its `signers` lack this name, so that it serves no older disk either.
+    #[serde(skip)]
+    is_access_denied: bool,
 }
 
 impl Entry {
@@ -58,6 +62,7 @@ impl Entry {
             is_former: false,
             saved_freeze: None,
             failure: None,
+            is_access_denied: false,
         }
     }
 
@@ -67,11 +72,11 @@ impl Entry {
             && self.freeze_id.is_some() == freeze_id.is_some()
     }
 
-    /// One that was notified may have been shut down since, so it gets one attempt.
+    /// One that was notified may have been shut down since, so it gets one attempt. So does one that denies access.
     fn blocks_freeze(&self, freeze_id: Option<FreezeId>) -> bool {
         self.is_former
             && self.saved_freeze != freeze_id
-            && !(self.is_notified && self.failure == Some(freeze_id))
+            && !((self.is_notified || self.is_access_denied) && self.failure == Some(freeze_id))
     }
 }
 
@@ -177,6 +182,8 @@ impl FormerWitnesses {
         let mut entries = self.entries.lock();
         let is_match = |entry: &&mut Entry| entry.is_former && entry.witness == *witness;
         let Some(entry) = entries.iter_mut().find(is_match) else { return };
+        let error_status = result.as_ref().err().and_then(|error| error.downcast_ref::<Status>());
+        entry.is_access_denied = error_status.map(Status::code) == Some(Code::PermissionDenied);
         match result {
             Ok(status) => {
                 entry.is_notified |= matches!(status.settings, SettingsState::Current(_));

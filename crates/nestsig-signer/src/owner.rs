@@ -128,7 +128,7 @@ pub(crate) async fn freeze_replicas(arguments: FreezeArguments) -> Result<()> {
         unconfirmed.is_empty(),
         "expected {} other replicas of `{}` to confirm, got {}. On each of {}, create the file `frozen` beside its \
          configuration and send SIGHUP. If one is gone for good, remove it from each replica's descriptor.toml \
-         and [replication], and reload them",
+         and [replication], and reload them all, even if no file lists it",
         unconfirmed.len() + results.len(),
         replica.node.name,
         results.len(),

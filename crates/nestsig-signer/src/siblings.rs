@@ -3,20 +3,23 @@
 //! Each replica dials the addresses in its `descriptor.toml` and `[replication]`, and both ends exchange those lists
 //! and their statements of revocations. So one of two replicas must list the other, for `freeze` to find both.
 //!
-//! A replica takes over a sibling's freeze only at its start. A running one does not, because `unfreeze` resumes one
-//! replica at a time.
+//! A replica takes over only a freeze that precedes its start, and none after an `unfreeze`, which resumes one replica
+//! at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use nestsig_config::{Address, ConfigFields, HexBytes, SignerConfig};
+use nestsig_node::signer::Signer;
 use nestsig_node::witness::ReplicaId;
+use nestsig_runtime::Handle;
 use nestsig_tls::{Credentials, Target};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -31,6 +34,7 @@ pub(crate) const REPLICA_QUERY: &str = "list-replicas";
 const EXCHANGE_PREFIX: &str = "exchange-state ";
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_NOTICE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Within this time, every running sibling that lists this replica has reached it.
 pub(crate) const DISCOVERY_DURATION: Duration = EXCHANGE_TIMEOUT.saturating_add(EXCHANGE_INTERVAL);
 /// Limits the siblings whose lists a replica keeps, and the addresses in each list.
@@ -51,7 +55,10 @@ struct SiblingState {
     replica_id: HexBytes<32>,
     /// Only those in the sender's own files, so that an address disappears once no file has it.
     addresses: BTreeSet<Address>,
-    is_frozen: bool,
+    /// How long the sender has been frozen, if it is.
+    freeze_duration: Option<Duration>,
+    /// Whether the sender has stopped signing, and is about to exit.
+    has_stopped: bool,
     /// The hex statements of revocations that this link has not carried.
     statements: Vec<String>,
     /// The version of the sender's statements.
@@ -64,6 +71,8 @@ struct KnownAddresses {
     descriptor: BTreeSet<Address>,
     descriptor_error: Option<String>,
     replication: BTreeSet<Address>,
+    /// Every address that this replica's files have had since its start.
+    ever_configured: BTreeSet<Address>,
     /// The latest list of each sibling since the last start or reload.
     announced: BTreeMap<HexBytes<32>, BTreeSet<Address>>,
     has_dropped_list: bool,
@@ -82,6 +91,11 @@ pub(crate) struct Siblings {
     descriptor_path: PathBuf,
     listen: SocketAddr,
     known: Mutex<KnownAddresses>,
+    started_at: Instant,
+    /// When an exchange first saw this replica's current freeze.
+    frozen_at: Mutex<Option<Instant>>,
+    has_resumed: AtomicBool,
+    has_stopped: AtomicBool,
 }
 
 impl Siblings {
@@ -95,6 +109,7 @@ impl Siblings {
             descriptor: BTreeSet::new(),
             descriptor_error: None,
             replication: list_replication_addresses(config),
+            ever_configured: BTreeSet::new(),
             announced: BTreeMap::new(),
             has_dropped_list: false,
             discovery_started_at: Instant::now(),
@@ -105,6 +120,10 @@ impl Siblings {
             descriptor_path: get_descriptor_path(config_path),
             listen: config.listen,
             known: known.into(),
+            started_at: Instant::now(),
+            frozen_at: Mutex::default(),
+            has_resumed: false.into(),
+            has_stopped: false.into(),
         };
         siblings.read_descriptor();
         siblings.into()
@@ -121,14 +140,28 @@ impl Siblings {
     /// Asks each sibling once, which also applies its revocations. Returns the address of a frozen one.
     pub(crate) async fn find_frozen_sibling(&self) -> Option<Address> {
         let queries = self.list_targets().into_iter().map(async |address| {
-            let is_frozen = self.exchange_state(&address, &mut None).await.ok()?.is_frozen;
-            is_frozen.then_some(address)
+            let duration = self.exchange_state(&address, &mut None).await.ok()?.freeze_duration;
+            duration.map(|_| address)
         });
         join_all(queries).await.into_iter().flatten().next()
     }
 
+    /// Records an `unfreeze`, after which no sibling's freeze applies.
+    pub(crate) fn record_unfreeze(&self) {
+        self.has_resumed.store(true, SeqCst);
+    }
+
+    /// Tells the siblings that this replica's signer has shut down.
+    pub(crate) async fn announce_stop(&self) {
+        self.has_stopped.store(true, SeqCst);
+        let notices = self.list_targets().into_iter().map(async |address| {
+            _ = self.exchange_state(&address, &mut None).await;
+        });
+        _ = timeout(STOP_NOTICE_TIMEOUT, join_all(notices)).await;
+    }
+
     /// Keeps a link to each address in the current files. Never returns.
-    pub(crate) async fn exchange_periodically(self: Arc<Self>) {
+    pub(crate) async fn exchange_periodically(self: Arc<Self>, handle: Handle<Signer>) {
         self.known.lock().discovery_started_at = Instant::now();
         let mut tasks = BTreeMap::<Address, JoinHandle<()>>::new();
         loop {
@@ -136,8 +169,9 @@ impl Siblings {
             let removed_tasks = tasks.extract_if(.., |address, _| !targets.contains(address));
             removed_tasks.for_each(|(_, task)| task.abort());
             for address in targets {
-                (tasks.entry(address.clone()))
-                    .or_insert_with(|| tokio::spawn(self.clone().follow_sibling(address)));
+                (tasks.entry(address.clone())).or_insert_with(|| {
+                    tokio::spawn(self.clone().follow_sibling(address, handle.clone()))
+                });
             }
             sleep(EXCHANGE_INTERVAL).await;
             let siblings = self.clone();
@@ -145,14 +179,32 @@ impl Siblings {
         }
     }
 
-    /// Returns `None` if `frame` is neither a [`REPLICA_QUERY`] nor a sibling's state.
-    pub(crate) fn answer_frame(&self, frame: &[u8], is_frozen: bool) -> Option<String> {
+    /// Returns `None` if `frame` is neither a [`REPLICA_QUERY`] nor a sibling's state. Calls `freeze_signer` if that
+    /// sibling was frozen when this replica started.
+    pub(crate) fn answer_frame(
+        &self,
+        frame: &[u8],
+        signer: &mut Signer,
+        freeze_signer: impl FnOnce(&mut Signer),
+    ) -> Option<String> {
         if frame == REPLICA_QUERY.as_bytes() {
             return Some(serde_json::json!(self.list_replicas()).to_string());
         }
         let state = serde_json::from_slice(frame.strip_prefix(EXCHANGE_PREFIX.as_bytes())?).ok()?;
         self.apply_state(&state);
-        Some(self.encode_state(is_frozen, Some(&state)))
+        if state.freeze_duration > Some(self.started_at.elapsed())
+            && !self.has_resumed.load(SeqCst)
+            && signer.get_freeze_id().is_none()
+        {
+            freeze_signer(signer);
+        }
+        self.update_freeze_time(signer);
+        Some(self.encode_state(Some(&state)))
+    }
+
+    fn update_freeze_time(&self, signer: &Signer) {
+        let mut frozen_at = self.frozen_at.lock();
+        *frozen_at = signer.get_freeze_id().map(|_| frozen_at.unwrap_or_else(Instant::now));
     }
 
     fn list_replicas(&self) -> ReplicaList {
@@ -184,12 +236,16 @@ impl Siblings {
         };
         let mut known = self.known.lock();
         known.descriptor = addresses;
+        known.ever_configured = &known.ever_configured | &known.list_configured();
         known.descriptor_error = result.err().map(|error| format!("{error:#}"));
     }
 
-    async fn follow_sibling(self: Arc<Self>, address: Address) {
+    async fn follow_sibling(self: Arc<Self>, address: Address, handle: Handle<Signer>) {
         let (mut link, mut was_reachable) = (None, true);
         loop {
+            let siblings = self.clone();
+            let update = handle.call_machine(move |signer, _| siblings.update_freeze_time(signer));
+            let Some(()) = update.await else { return };
             let result = self.exchange_state(&address, &mut link).await;
             if std::mem::replace(&mut was_reachable, result.is_ok())
                 && let Err(error) = result
@@ -208,8 +264,7 @@ impl Siblings {
         link: &'a mut Option<(RequestLink, SiblingState)>,
     ) -> Result<&'a SiblingState> {
         let (open_link, previous) = link.take().unzip();
-        // Only a reply's `is_frozen` is read.
-        let request = [EXCHANGE_PREFIX, &self.encode_state(false, previous.as_ref())].concat();
+        let request = [EXCHANGE_PREFIX, &self.encode_state(previous.as_ref())].concat();
         let exchange_frames = async {
             let mut link = match open_link {
                 Some(link) => link.send_request(request).map(|()| link)?,
@@ -228,7 +283,7 @@ impl Siblings {
     }
 
     /// `received` is the other end's latest state on this link.
-    fn encode_state(&self, is_frozen: bool, received: Option<&SiblingState>) -> String {
+    fn encode_state(&self, received: Option<&SiblingState>) -> String {
         let (mut sent_version, received_version) =
             received.map_or((0, 0), |state| (state.received_version, state.sent_version));
         let name = self.credentials.get_identity().name;
@@ -236,7 +291,8 @@ impl Siblings {
         let state = SiblingState {
             replica_id: self.replica_id,
             addresses: self.known.lock().list_configured(),
-            is_frozen,
+            freeze_duration: self.frozen_at.lock().map(|time| time.elapsed()),
+            has_stopped: self.has_stopped.load(SeqCst),
             statements: statements.iter().map(hex::encode).collect(),
             sent_version,
             received_version,
@@ -259,7 +315,12 @@ impl Siblings {
         if known.announced.len() >= MAX_REPLICAS || state.addresses.len() > MAX_REPLICAS {
             known.has_dropped_list = true;
         } else if state.replica_id != self.replica_id {
-            known.announced.insert(state.replica_id, state.addresses.clone());
+            let mut addresses = state.addresses.clone();
+            // A replica may return after its stop, unless the owner has also removed its address here.
+            if state.has_stopped {
+                addresses.retain(|address| !known.ever_configured.contains(address));
+            }
+            known.announced.insert(state.replica_id, addresses);
         }
     }
 }

@@ -124,9 +124,12 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
             let report = owner_host.replication.create_report(signer, owner_host.cordon.is_set());
             return Err(serde_json::json!(report).to_string());
         }
-        if let Some(reply) =
-            owner_host.siblings.answer_frame(frame, signer.get_freeze_id().is_some())
-        {
+        let follow_freeze = |signer: &mut Signer| {
+            tracing::warn!("another replica is frozen");
+            freeze_signer(signer);
+            owner_host.save_state(StateChange::Frozen);
+        };
+        if let Some(reply) = owner_host.siblings.answer_frame(frame, signer, follow_freeze) {
             return Err(reply);
         }
         answer_record_query(signer, &owner_host.former_witnesses, frame).unwrap_or_else(|| {
@@ -156,12 +159,14 @@ async fn serve_signer(signals: Signals, config_path: PathBuf) -> Result<()> {
             tokio::spawn(policy_host.approver.clone().probe_periodically(probe_handle));
         })
         .await;
-    tokio::spawn(host.siblings.clone().exchange_periodically());
+    tokio::spawn(host.siblings.clone().exchange_periodically(handle.clone()));
     tokio::spawn(host.former_witnesses.clone().follow_signer(handle.clone()));
     let node = RunningNode::new(handle, host.clone(), config_path, host.initial.clone());
     let mut dependencies: Vec<Arc<dyn Dependency>> = vec![host.approver.clone()];
     dependencies.extend(host.audit_log.clone().map(|log| log as Arc<dyn Dependency>));
-    serve_nodes(signals, &mut [node], dependencies, async {}).await
+    serve_nodes(signals, &mut [node], dependencies, async {}).await?;
+    host.siblings.announce_stop().await;
+    Ok(())
 }
 
 impl SignerHost {
@@ -293,6 +298,7 @@ impl SignerHost {
                 );
                 self.freeze_file.remove_file()?;
                 signer.unfreeze(now);
+                self.siblings.record_unfreeze();
                 ensure!(
                     !signer.policy().is_frozen,
                     "the policy has `frozen = true`; remove it and send SIGHUP"

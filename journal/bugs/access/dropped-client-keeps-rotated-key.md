@@ -7,6 +7,14 @@ Once the name is reused, the former owner signs again.
 
 **Cause** `inherit_revocations` in `guided/exchange.rs` revokes the certificate of the previous bundle, which no rotation updates. The same holds for a dropped service, signer or group, and for `replaced-*.crt`.
 
-**Fix** **Open.** Have `ca issue` keep each certificate, and revoke all unexpired ones of a dropped name. Until then, say in the output and the manual that later keys need `certificate revoke`.
+**Fix** `ca issue` keeps each certificate in the CA's `issued/NAME`, and the bundle revokes all of a dropped name's keys there. The output and the
+manual say which keys that covers.
 
-**Tests** `test_dropped_client_keeps_rotated_key` is expected to fail.
+**Rejected** Reading the key from the dropped directory, since its owner need not cooperate.
+
+**What remains** Keys that ceed05a4 or another CA certified need `certificate revoke`. So do the later keys of a dropped replica or witness, because
+the CA cannot tell a name's replicas apart.
+
+**Cost** One file for each key. With a read-only CA directory, `ca issue` warns instead.
+
+**Tests** `test_dropped_client_keeps_rotated_key`.

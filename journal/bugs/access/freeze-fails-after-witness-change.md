@@ -6,6 +6,12 @@
 
 **Cause** The ceremony removes the signer from the former witness's `signers`. If that witness reloads first, it refuses the signer, and so never saves its removal.
 
-**Fix** **Open.** Have `--confirm` say that signers reload before their former witnesses, and let the error say that the line may go if the witness no longer admits the signer.
+**Fix** A former witness that denies the signer access no longer blocks `freeze`, since it serves no older disk of that name either. Each freeze
+asks it again, and the replica keeps trying, so it gets the freeze if it admits the signer later.
 
-**Tests** `test_freeze_fails_after_witness_change` is expected to fail.
+**Rejected** Advice on the order of the reloads, which different owners run. Keeping the signer in the former witness's `signers`, which would let
+older backups sign.
+
+**Cost** None.
+
+**Tests** `test_freeze_fails_after_witness_change`.

@@ -6,6 +6,14 @@
 
 **Cause** The dropped replica still dials the others after their reload, and `announced` in `siblings.rs` keeps its list until the next one.
 
-**Fix** **Open.** Keep the failure, since the replica may only be cut off. Say in the manual and in `--confirm` to reload the others after its stop, and in the error that a reload suffices if no file lists it.
+**Fix** A replica tells its siblings once its signer has shut down. They then drop those of its addresses that the owner has removed from their
+own files since their start. In every other case the command still fails, and its error says to reload even if no file lists the address.
 
-**Tests** `test_freeze_waits_for_dropped_replica` is expected to fail.
+**Rejected** An expiry of the lists, or trusting a refused connection: the replica may be cut off and still sign. Dropping every replica that shuts
+down: one that a restored sibling has never listed is expected back.
+
+**What remains** The others need another reload if the dropped replica is killed, or if they were restarted while it still ran.
+
+**Cost** A shutdown waits up to 1 s for a silent sibling.
+
+**Tests** `test_freeze_waits_for_dropped_replica`.

@@ -16,7 +16,7 @@ not answer.
 witness for good: each one that was shut down in good order would fail the emergency stop.
 
 **What remains** A former witness that has saved the new settings, but is down during a freeze, gets that when it returns, if the replica still runs.
-A signer's backup lacks the list, and witnesses that were removed under ceed05a4 are not in it.
+Witnesses that were removed under ceed05a4 are not in the list.
 
 **Cost** One more file. After replacing a witness that is already dead, the owner deletes its line, as the log and `freeze` say.
 

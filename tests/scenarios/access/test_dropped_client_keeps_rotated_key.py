@@ -7,7 +7,7 @@ With `--control` it renews the certificate for the same key.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import EXAMPLE_MANIFEST, Ceremony
 
 
@@ -15,7 +15,6 @@ def build_manifest(owner):
     return EXAMPLE_MANIFEST + f'desk = {{ owner = "{owner}", calls = ["get-key", "sign"] }}\n'
 
 
-@known_issue
 def test_dropped_client_keeps_rotated_key() -> None:
     with Ceremony() as ceremony:
 

@@ -6,13 +6,12 @@ longer admits the signer. With `--control` the signer reloads first.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import ALICE_REPLICA, EXAMPLE_MANIFEST, Ceremony, replace_once
 
 SIGNER_HOST, SIGNER_PATH = "192.0.2.11", "hosts/192.0.2.11/signer.alice"
 
 
-@known_issue
 def test_freeze_fails_after_witness_change() -> None:
     with Ceremony() as ceremony:
         ceremony.deploy_and_sign(EXAMPLE_MANIFEST)

@@ -6,13 +6,12 @@ dropped one is stopped afterwards. With `--control` it is stopped first.
 
 import time
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.ceremony import ALICE_REPLICA, EXAMPLE_MANIFEST, Ceremony, replace_once
 
 SIGNER_HOST, DROPPED_HOST = "192.0.2.11", "192.0.2.14"
 
 
-@known_issue
 def test_freeze_waits_for_dropped_replica() -> None:
     with Ceremony() as ceremony:
 

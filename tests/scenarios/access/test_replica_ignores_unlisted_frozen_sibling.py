@@ -6,7 +6,7 @@ with a new witness from the ceremony's backup, which does not list the second re
 runs, is frozen, and lists the first. With `--control` the backup is from after its creation.
 """
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.deployment import Deployment
 from support.manual_replicas import add_replica, can_sign_in_treasury
 
@@ -30,7 +30,6 @@ nestsig process start signer
 """
 
 
-@known_issue
 def test_replica_ignores_unlisted_frozen_sibling():
     with Deployment() as deployment:
 

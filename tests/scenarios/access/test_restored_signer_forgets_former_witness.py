@@ -9,7 +9,7 @@ import shutil
 from pathlib import Path
 
 from support.api import can_sign
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
 from support.concurrency import wait_until
@@ -18,7 +18,6 @@ from support.processes import get_process, reload_process, restart_with_log, sto
 from support.signer_replicas import read_witnesses, write_witnesses
 
 
-@known_issue
 def test_restored_signer_forgets_former_witness():
     with create_two_signer_cluster() as cluster:
         signer, root = get_process(cluster, "a"), Path(cluster.directory.name)

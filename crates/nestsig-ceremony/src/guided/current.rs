@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use nestsig_config::{CoordinatorConfig, HexBytes};
 
 use super::exchange::{BUNDLE_FILE, Bundle, PublicKeys};
 use super::installation::State;
 use crate::NodeDirectory;
+use crate::certificate::compute_certificate_pin;
 use crate::directory::read_audit_public_key;
 use crate::file_names::{AUDIT_KEY, CONFIG};
 use crate::tls_key::TlsKey;
@@ -88,10 +89,4 @@ pub(super) fn check_trust(directory: &NodeDirectory, bundle: &Bundle) -> Result<
         );
     }
     Ok(())
-}
-
-/// Returns the pin of the first certificate in `text`.
-pub(super) fn compute_certificate_pin(text: &str) -> Result<HexBytes<32>> {
-    let block = pem::parse(text).context("expected a PEM certificate")?;
-    Ok(HexBytes(nestsig_tls::compute_pin(&block.contents().into())?))
 }

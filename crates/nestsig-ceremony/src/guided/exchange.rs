@@ -8,9 +8,10 @@ use nestsig_config::{FormatVersion, HexBytes, Name, files};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::current::{COPY_ADVICE, compute_certificate_pin};
+use super::current::COPY_ADVICE;
 use super::manifest::{Deployment, Instance, Role, get_node_name};
 use crate::CertificateAuthority;
+use crate::certificate::compute_certificate_pin;
 use crate::file_names::CA_CERTIFICATE;
 
 pub(super) const BUNDLE_FILE: &str = "ceremony.bundle";
@@ -91,7 +92,7 @@ impl Bundle {
 
     /// Keeps the revocations of `previous`, and adds the retired keys that no handover needs. A former replica
     /// serves until its successor does, and a former witness still gets its signers' freezes.
-    fn inherit_revocations(&mut self, previous: &Self) -> Result<()> {
+    fn inherit_revocations(&mut self, previous: &Self, ca_directory: &Path) -> Result<()> {
         let mut pins = previous.revoked_keys.clone();
         for (path, certificate) in previous.list_retired_certificates(self) {
             let name = get_node_name(path);
@@ -99,6 +100,9 @@ impl Bundle {
                 && self.keys.keys().any(|other| get_node_name(other) == name);
             if !has_successor && !name.starts_with(&format!("{}.", Role::Witness)) {
                 pins.insert(compute_certificate_pin(certificate)?);
+                // Its owner may have rotated that key. A node's directory is named `ROLE.NAME`.
+                let identity = name.split_once('.').map_or(name, |(_, identity)| identity);
+                pins.extend(CertificateAuthority::list_recorded_pins(ca_directory, identity)?);
             }
         }
         // An instance may return to the manifest before anybody has confirmed its removal.
@@ -180,7 +184,9 @@ pub(super) fn issue_bundle(
     let (version, manifest_digest) = (FormatVersion, deployment.manifest_digest);
     let mut bundle =
         Bundle { version, manifest_digest, ca_certificate, keys, certificates, revoked_keys };
-    previous.map(|previous| bundle.inherit_revocations(previous)).transpose()?;
+    previous
+        .map(|previous| bundle.inherit_revocations(previous, &directory.join(CA_DIRECTORY)))
+        .transpose()?;
     bundle.check_witness_pins(|pin| bundle.revoked_keys.contains(pin))?;
     Ok(Issuance::Complete(bundle))
 }

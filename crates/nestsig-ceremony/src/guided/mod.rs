@@ -30,12 +30,13 @@ use nestsig_host::owner::OwnerRequest;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-use self::current::{COPY_ADVICE, check_keys, compute_certificate_pin};
+use self::current::{COPY_ADVICE, check_keys};
 use self::exchange::{BUNDLE_FILE, Bundle, Issuance, Request, issue_bundle, read_json, write_json};
 use self::generate::Generator;
 use self::history::{History, check_coordinator_name, check_invitation, get_invitation_path};
 use self::installation::{Activation, Installation, State};
 use self::manifest::{Deployment, Instance};
+use crate::certificate::compute_certificate_pin;
 use crate::file_names::{CONFIG, ENROLLMENTS};
 use crate::{NodeDirectory, check_file};
 
@@ -245,10 +246,14 @@ impl GuidedCeremony {
                 format!("replaced-{}.crt", &compute_digest(certificate)?.to_string()[..16]);
             files::ensure_public_file(&self.root.join(&file_name), certificate)?;
             if bundle.revoked_keys.contains(&compute_certificate_pin(certificate)?) {
-                self.lines.push(format!("The bundle revokes the former TLS key of {path}."));
+                self.lines.push(format!(
+                    "The bundle revokes the former TLS key of {path}, and the later ones in ca/issued. \
+                     Have every owner revoke any other."
+                ));
             } else {
                 self.warnings.insert(format!(
-                    "the bundle drops a TLS key of {path}; once that has stopped, have every owner revoke {file_name}"
+                    "the bundle drops a TLS key of {path}; once that has stopped, have every owner revoke {file_name}, \
+                     and any later key of it"
                 ));
             }
         }
