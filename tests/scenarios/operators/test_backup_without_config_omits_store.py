@@ -5,7 +5,7 @@ permits. With `--control` it is.
 """
 
 from support.api import create_uuid7, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_command
 from support.config import get_config_path
@@ -13,7 +13,6 @@ from support.processes import stop_process
 from support.store_witnesses import start_processes
 
 
-@known_issue
 def test_backup_without_config_omits_store():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -8,7 +8,7 @@ import shutil
 import subprocess
 
 from support.api import create_uuid7, sign_until_recorded
-from support.assertions import IS_CONTROL, check_promise, known_issue
+from support.assertions import IS_CONTROL, check_promise
 from support.cluster import create_two_signer_cluster
 from support.commands import run_setup_command
 from support.config import get_config_path, get_store_directory
@@ -16,7 +16,6 @@ from support.processes import stop_process
 from support.recovery import create_backup
 
 
-@known_issue
 def test_revert_leaves_linked_volume():
     with create_two_signer_cluster() as cluster:
         [coordinator] = cluster.find_processes("coordinator")

@@ -7,14 +7,13 @@ before a reinstallation. With `--control` no new one is created.
 import subprocess
 from pathlib import Path
 
-from support.assertions import IS_CONTROL, check_promise, known_issue, require
+from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
 from support.commands import BINARY, run_command
 from support.concurrency import wait_until
 from support.processes import get_process, is_ready, stop_process
 
 
-@known_issue
 def test_stop_misses_node_of_renamed_parent():
     with create_two_signer_cluster() as cluster:
         signer = get_process(cluster, "a")

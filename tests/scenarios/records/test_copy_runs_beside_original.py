@@ -2,7 +2,8 @@
 
 The copy has links with a round trip of 900 ms to two store witnesses. In the variant `recovered`,
 it has a new audit key instead. `store recover` refuses it while the original serves, and then runs
-while the original is paused. With `--control`, the copy has neither the delay nor the new key.
+while the original is paused. In `old_witnesses` it runs while the original serves, which witnesses
+of ceed05a4 do not report. With `--control`, the copy has neither the delay nor the new key.
 """
 
 import secrets
@@ -16,7 +17,7 @@ import pytest
 from support.api import create_uuid7
 from support.assertions import IS_CONTROL, check_promise, require
 from support.cluster import create_two_signer_cluster
-from support.commands import BINARY
+from support.commands import BINARY, find_release
 from support.concurrency import wait_until
 from support.config import get_config_path, get_listen_address, replace_text
 from support.link_proxy import LinkProxy
@@ -24,6 +25,9 @@ from support.processes import restart_with_log
 from support.recovery import recover_store, try_recover_store
 from support.store_witnesses import find_store_witnesses, signal_processes, start_processes
 from support.tcp_proxy import find_free_port
+
+OLD_BINARY = find_release("ceed05a4")
+NEEDS_RELEASE = pytest.mark.skipif(not OLD_BINARY, reason="needs ceed05a4")
 
 
 def copy_coordinator(cluster, original):
@@ -37,11 +41,17 @@ def copy_coordinator(cluster, original):
     return {"data_dir": str(directory), "command": [BINARY, "coordinator", "--config", config_path]}
 
 
-@pytest.mark.parametrize("variant", ["distant", "recovered"])
+@pytest.mark.parametrize(
+    "variant", ["distant", "recovered", pytest.param("old_witnesses", marks=NEEDS_RELEASE)]
+)
 def test_copy_runs_beside_original(variant):
-    with create_two_signer_cluster() as cluster:
+    cluster = create_two_signer_cluster()
+    if variant == "old_witnesses":
+        cluster.command[0] = OLD_BINARY
+    with cluster:
         [original] = cluster.find_processes("coordinator")
         cluster.kill_process(original)
+        original["command"][0] = BINARY
         copy = copy_coordinator(cluster, original)
         start_processes(cluster, [original])
         earlier_id = create_uuid7()
@@ -51,11 +61,14 @@ def test_copy_runs_beside_original(variant):
             addresses = map(get_listen_address, find_store_witnesses(cluster)[:2])
             links = [proxy.route_link(copy, address) for address in addresses]
             proxy.set_mode(links, "pass", 0 if IS_CONTROL else 450)
-        else:
-            if not IS_CONTROL:
-                get_config_path(copy).with_name("audit.key").write_text(secrets.token_hex(32))
+        elif not IS_CONTROL:
+            get_config_path(copy).with_name("audit.key").write_text(secrets.token_hex(32))
+        if variant == "old_witnesses":
+            recover_store(copy)
+        elif variant == "recovered":
             status, output = try_recover_store(copy)
-            check_promise(status != 0, f"the copy was recovered beside the original: {output}")
+            is_refused = status != 0 and "one that serves from a current store" in output
+            check_promise(is_refused, f"expected a refusal for the serving original: {output}")
             check_promise("signature" in cluster.sign(create_uuid7(), "t", b"m"), output)
             signal_processes([original], signal.SIGSTOP)
             recover_store(copy)

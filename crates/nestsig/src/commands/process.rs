@@ -1,7 +1,7 @@
 //! `nestsig process`: runs a node in the background on a machine without a service manager.
 //!
-//! The files `DIR.pid` and `DIR.log` are beside the node's directory, so that they outlast its
-//! replacement and need no space on its volume.
+//! The files `DIR.pid`, `DIR.instance` and `DIR.log` are beside the node's directory, so that they outlast
+//! its replacement and need no space on its volume.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -19,11 +19,14 @@ use nix::errno::Errno;
 use nix::sys::signal::{SigSet, Signal, kill};
 use nix::unistd::Pid;
 
-use crate::commands::print_line;
+use crate::commands::{print_line, print_warning};
 
 /// How long a process may take to exit after each signal. A coordinator drains for up to 6 s.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Field numbers of `/proc/PID/stat`, as in proc(5).
+const FLAGS_FIELD: usize = 9;
+const START_TIME_FIELD: usize = 22;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -100,21 +103,45 @@ impl NodeProcess {
         };
         let Ok(pid) = text.trim().parse().map(Pid::from_raw) else { return Ok(None) };
         let Some(config_path) = read_last_argument(pid)? else { return Ok(None) };
-        Ok(self.is_own_config(pid, &config_path).then_some(pid))
+        let is_own = config_path.ends_with(&self.command_suffix)
+            && (self.is_recorded_instance(pid) || !self.has_other_parent(pid, &config_path));
+        Ok(is_own.then_some(pid))
+    }
+
+    fn get_instance_path(&self) -> PathBuf {
+        self.directory.with_added_extension("instance")
+    }
+
+    /// Returns a text that survives a rename of the parent directory, but not its copy or the reuse of `pid`.
+    fn describe_instance(&self, pid: Pid) -> Result<String> {
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let start_time = read_stat_field(pid, START_TIME_FIELD).context("no start time")?;
+        let parent = get_parent_directory(&self.directory).metadata()?;
+        Ok(format!("{pid} {start_time} {} {} {boot_id}", parent.dev(), parent.ino()))
+    }
+
+    /// A node that was started in another way has no such record.
+    fn is_recorded_instance(&self, pid: Pid) -> bool {
+        fs::read_to_string(self.get_instance_path()).is_ok_and(|recorded| {
+            self.describe_instance(pid).is_ok_and(|actual| actual == recorded)
+        })
+    }
+
+    fn record_instance(&self, pid: Pid) -> Result<()> {
+        Ok(fs::write(self.get_instance_path(), self.describe_instance(pid)?)?)
     }
 
     /// Compares the parents of the node directories, because a directory itself may have been replaced.
-    fn is_own_config(&self, pid: Pid, config_path: &Path) -> bool {
+    fn has_other_parent(&self, pid: Pid, config_path: &Path) -> bool {
         let identify =
             |path: &Path| path.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
         let resolved_path = Path::new(&format!("/proc/{pid}/cwd")).join(config_path);
         let parents = [get_parent_directory(&resolved_path), &self.directory];
         // The name alone decides if the parent was renamed, or if the process hides its working directory.
-        let is_elsewhere = matches!(
+        matches!(
             parents.map(|directory| identify(get_parent_directory(directory))),
             [Ok(actual), Ok(expected)] if actual != expected
-        );
-        config_path.ends_with(&self.command_suffix) && !is_elsewhere
+        )
     }
 
     fn start_process(&self) -> Result<()> {
@@ -147,6 +174,13 @@ impl NodeProcess {
         if let Err(error) = fs::write(self.get_pid_path(), format!("{}\n", child.id())) {
             child.kill()?;
             return Err(error).context("cannot write its PID file");
+        }
+        // A full disk must not prevent a start, and the path still identifies the node.
+        if let Err(error) = self.record_instance(Pid::from_raw(child.id().cast_signed())) {
+            print_warning(format!(
+                "cannot write {}: {error:#}",
+                self.get_instance_path().display()
+            ));
         }
         self.print_state(&format!("started process {}; see {}", child.id(), log_path.display()))
     }
@@ -194,12 +228,15 @@ fn read_last_argument(pid: Pid) -> Result<Option<PathBuf>> {
     }
 }
 
+fn read_stat_field(pid: Pid, field_number: usize) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // Field 2 is the name, which may contain spaces.
+    status.rsplit_once(") ")?.1.split(' ').nth(field_number - 3)?.parse().ok()
+}
+
 fn is_kernel_thread(pid: Pid) -> bool {
-    const PF_KTHREAD: u32 = 0x0020_0000;
-    let status = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
-    // The flags are the seventh field after the name.
-    let flags = status.rsplit_once(") ").and_then(|(_, fields)| fields.split(' ').nth(6));
-    flags.and_then(|flags| flags.parse::<u32>().ok()).is_some_and(|flags| flags & PF_KTHREAD != 0)
+    const PF_KTHREAD: u64 = 0x0020_0000;
+    read_stat_field(pid, FLAGS_FIELD).is_some_and(|flags| flags & PF_KTHREAD != 0)
 }
 
 /// The parent of `pid` may never reap it.

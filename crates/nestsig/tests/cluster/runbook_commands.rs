@@ -32,6 +32,12 @@ fn assert_record_in_store(deployment: &Deployment) {
     assert!(records.contains(r#""id":"payment""#), "{records}");
 }
 
+/// Removes the files that mark a key as used, and hold no secret, from an archive's `listing`.
+fn remove_key_markers(listing: &str) -> String {
+    let markers = ["coordinator/backup.key.used", "coordinator/other.key.used"];
+    Vec::from_iter(listing.lines().filter(|line| !markers.contains(line))).join("\n")
+}
+
 #[test]
 fn move_continues_from_each_step_and_deletes_no_only_copy() {
     let deployment = create_deployment();
@@ -90,8 +96,14 @@ fn revert_continues_from_each_step() {
     let restore = "nestsig store restore --input backup/coordinator.backup --identity-file backup.key \
         --directory";
     let recovered = format!("{REVERT}; mv coordinator/store coordinator/store.restored");
+    // Release ceed05a4 left this marker from the end of its restore until the end of its recovery.
+    let marker = "touch coordinator/store.unrecovered";
+    let installed = format!("mkdir coordinator/store.lost; {restore} coordinator/store; {marker}");
     let states = [
         String::new(),
+        installed.clone(),
+        format!("mkdir coordinator/store; {restore} coordinator/store.restored; {marker}"),
+        format!("mkdir coordinator/store.lost; {restore} coordinator/store.restored; {marker}"),
         "mkdir coordinator/store coordinator/store.restored; touch coordinator/store.restored/x"
             .into(),
         format!("mkdir coordinator/store; {restore} coordinator/store.restored"),
@@ -100,12 +112,21 @@ fn revert_continues_from_each_step() {
         recovered,
     ];
     for state in states {
-        let script =
-            format!("rm -rf coordinator/store*\n{state}\n{REVERT}; ls -d coordinator/store*");
+        run_as_operator(&deployment, &format!("rm -rf coordinator/store*\n{state}"));
+        if state == installed {
+            // Nothing shows which copy this is, so the operator must follow the error's advice.
+            assert_failure(&deployment, "operator", REVERT, "for a new loss, move that elsewhere");
+            assert_record_in_store(&deployment);
+            run_as_operator(&deployment, "rmdir coordinator/store.lost");
+        }
+        let script = format!("{REVERT}; ls -d coordinator/store*");
         let output = run_as_operator(&deployment, &script);
+        let marker_line =
+            if state.ends_with(marker) { "coordinator/store.unrecovered\n" } else { "" };
+        let expected = format!(".\ncoordinator/store\ncoordinator/store.lost\n{marker_line}");
         assert!(output.contains("Start the coordinators"), "{state}: {output}");
         assert!(!output.contains("Closed"), "{state}: {output}");
-        assert!(output.ends_with(".\ncoordinator/store\ncoordinator/store.lost\n"), "{output}");
+        assert!(output.ends_with(&expected), "{output}");
         assert_record_in_store(&deployment);
     }
     assert!(
@@ -149,7 +170,8 @@ fn save_keeps_earlier_backups_and_omits_what_must_not_be_restored() {
     ] {
         assert!(output.contains(expected), "{expected}: {output}");
     }
-    for omitted in ["coordinator/store", "backup.key\n", "incomplete"] {
+    let output = remove_key_markers(&output);
+    for omitted in ["coordinator/store", "backup.key", "incomplete"] {
         assert!(!output.contains(omitted), "{omitted}: {output}");
     }
     // The default key still opens the earlier backups.
@@ -158,8 +180,8 @@ fn save_keeps_earlier_backups_and_omits_what_must_not_be_restored() {
             "nestsig backup save --output-dir other {options} coordinator; tar -tf other/coordinator.tar
             rm -f coordinator/other.key"
         );
-        let output = run_as_operator(&deployment, &script);
-        assert!(!output.contains("backup.key\n") && !output.contains("other.key\n"), "{output}");
+        let output = remove_key_markers(&run_as_operator(&deployment, &script));
+        assert!(!output.contains("backup.key") && !output.contains("other.key"), "{output}");
     }
     // Neither another path nor another output directory leads to a second key.
     let command = format!("{SAVE} coordinator");
@@ -183,6 +205,10 @@ fn save_keeps_earlier_backups_and_omits_what_must_not_be_restored() {
     let command = "nestsig backup save --output-dir client/backup client";
     assert_failure(&deployment, "operator", command, "outside this directory");
     assert_failure(&deployment, "alice", &format!("{SAVE} signer"), "--backup-passphrase-file");
+    for (owner, name) in [("alice", "signer"), ("store-witness-1", "witness")] {
+        let script = format!("mv {name}/config.toml {name}/other.toml; {SAVE} {name}");
+        assert_failure(&deployment, owner, &script, "belongs to a node");
+    }
 }
 
 #[test]

@@ -71,9 +71,15 @@ impl ArchiveContents {
     /// A store must not reach an unencrypted file, and the copy of a live database may be an outdated state.
     fn list_entries(&self) -> Result<Vec<DirEntry>> {
         let is_included = |entry: &DirEntry| {
+            if self.excluded_paths.iter().any(|path| path == entry.path()) {
+                return false;
+            }
             let is_store =
                 entry.depth() > 0 && entry.file_type().is_dir() && has_store_files(entry.path());
-            !is_store && !self.excluded_paths.iter().any(|path| path == entry.path())
+            if is_store {
+                print_warning(format!("omitted the store {}", entry.path().display()));
+            }
+            !is_store
         };
         let entries = WalkDir::new(&self.directory).into_iter().filter_entry(is_included);
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;

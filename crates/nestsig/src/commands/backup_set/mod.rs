@@ -5,7 +5,7 @@
 mod archive;
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,7 +16,7 @@ use nestsig_server::record_keys::RecordKeys;
 use self::archive::ArchiveContents;
 use super::backup_secret::prepare_secret;
 use super::paths::{find_latest_version, is_present, replace_keeping_previous};
-use super::store::{EncryptionOptions, back_up_records, list_store_paths};
+use super::store::{EncryptionOptions, back_up_records, has_store_files, list_store_paths};
 use super::{print_line, print_warning};
 
 #[derive(clap::Args)]
@@ -90,6 +90,36 @@ fn exclude_path(contents: &mut ArchiveContents, path: &Path) {
     contents.excluded_paths.extend(path.canonicalize());
 }
 
+/// Fails unless an archive is the right backup of `directory`, which has no `config.toml`, as for a client or
+/// a service. Only that file tells what a node's backup must contain and omit.
+fn check_no_node_files(directory: &Path) -> Result<()> {
+    let has_file = |name: &str| is_present(&directory.join(name));
+    let is_client = has_file(file_names::CLUSTER);
+    ensure!(
+        is_client || has_file(file_names::TLS_KEY),
+        "expected {}, {} or {} in this directory",
+        file_names::CONFIG,
+        file_names::CLUSTER,
+        file_names::TLS_KEY
+    );
+    let mut node_names = vec![file_names::SIGNER_KEY, file_names::AUDIT_KEY];
+    // A device has both files, and a witness has only the descriptor.
+    if !has_file(file_names::ENROLLMENTS) {
+        node_names.push(file_names::DESCRIPTOR);
+    }
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let is_node_file = !is_client && node_names.iter().any(|name| path.ends_with(name));
+        ensure!(
+            !is_node_file && !has_store_files(&path),
+            "{} belongs to a node, so expected its configuration as {}",
+            path.display(),
+            directory.join(file_names::CONFIG).display()
+        );
+    }
+    Ok(())
+}
+
 impl Arguments {
     /// Returns the result for each file of `directory`.
     fn save_directory(&self, directory: &Path) -> Result<Vec<Result<()>>> {
@@ -105,9 +135,7 @@ impl Arguments {
             "--output-dir: expected a path outside this directory"
         );
         let (config_path, mut results) = (directory.join(file_names::CONFIG), Vec::new());
-        // A client, an approver and a channel service have no such configuration.
-        let other_names = [file_names::CLUSTER, file_names::TLS_KEY];
-        if config_path.exists() || !other_names.iter().any(|name| directory.join(name).exists()) {
+        if is_present(&config_path) {
             match FileKind::detect(&config_path)? {
                 FileKind::Signer => return Ok(vec![self.save_signer(directory, name)]),
                 // The history of trees follows the records, so that it has the tree of each.
@@ -121,6 +149,8 @@ impl Arguments {
                 FileKind::Group => {}
                 FileKind::Topology => bail!("expected a role's configuration, got a topology"),
             }
+        } else {
+            check_no_node_files(directory)?;
         }
         results.push(self.save_file(name, "tar", |path| contents.write_archive(path)));
         Ok(results)

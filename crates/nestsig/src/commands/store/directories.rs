@@ -30,9 +30,8 @@ pub(super) fn lock_parent(parent: &Path) -> Result<File> {
 /// Locks the store in `directory`, after checking that the entry can be renamed.
 pub(super) fn lock_for_rename(directory: &Path) -> Result<File> {
     let lock = lock_directory(directory)?;
-    let parent = File::open(get_parent_directory(directory))?;
     ensure!(
-        directory.is_symlink() || read_mount_id(&lock)? == read_mount_id(&parent)?,
+        directory.is_symlink() || !is_mount_point(directory)?,
         "{} is a mount point, which cannot be renamed; mount the volume elsewhere, and replace the \
          mount point by a symbolic link to it",
         directory.display()
@@ -40,8 +39,14 @@ pub(super) fn lock_for_rename(directory: &Path) -> Result<File> {
     Ok(lock)
 }
 
+/// The last component of `directory` must not be a link.
+pub(super) fn is_mount_point(directory: &Path) -> Result<bool> {
+    Ok(read_mount_id(directory)? != read_mount_id(get_parent_directory(directory))?)
+}
+
 /// Unlike the device number, it also differs for a bind mount.
-fn read_mount_id(file: &File) -> Result<Option<String>> {
+fn read_mount_id(directory: &Path) -> Result<Option<String>> {
+    let file = File::open(directory).with_context(|| directory.display().to_string())?;
     let path = format!("/proc/self/fdinfo/{}", file.as_raw_fd());
     let text = fs::read_to_string(&path).context(path)?;
     Ok(text.lines().find(|line| line.starts_with("mnt_id:")).map(str::to_owned))

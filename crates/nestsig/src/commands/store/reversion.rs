@@ -16,7 +16,7 @@ use nestsig_config::{CoordinatorConfig, StoreConfig, files};
 use nestsig_server::store_paths::{LOST_SUFFIX, MOVED_SUFFIX, RESTORED_SUFFIX};
 use nestsig_store_rocksdb::directory::{create_directory, sync_path};
 
-use super::directories::{clear_directory, lock_for_rename, lock_parent};
+use super::directories::{clear_directory, is_mount_point, lock_for_rename, lock_parent};
 use super::lifecycle::{check_owner, get_local_directory};
 use super::recovery::{RecoverArguments, check_members_stopped, describe_closure, run_recovery};
 use super::{InputOptions, read_current_settings};
@@ -112,7 +112,15 @@ fn create_staging_directory(directory: &Path, restored: &Path) -> Result<()> {
 
 /// The name is random, so that no other link, even a dangling one, leads to the new directory.
 fn create_beside_target(link: &Path) -> Result<PathBuf> {
-    let target = files::get_parent_directory(link).join(fs::read_link(link)?);
+    let direct_target = files::get_parent_directory(link).join(fs::read_link(link)?);
+    let target = direct_target.canonicalize().unwrap_or(direct_target);
+    ensure!(!target.is_symlink(), "{} is a dangling link", target.display());
+    // Its parent is on another file system, and a directory within it would be part of the lost store.
+    ensure!(
+        !(target.is_dir() && is_mount_point(&target)?),
+        "{} is a volume's root; to return there, empty it afterwards and run `nestsig store move`",
+        target.display()
+    );
     let volume = files::get_parent_directory(&target);
     let name = Path::new(link.file_name().unwrap_or_default())
         .with_added_extension(format!("{:08x}", rand::random::<u32>()));
