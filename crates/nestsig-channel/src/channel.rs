@@ -335,7 +335,7 @@ impl Channel {
 
     pub(crate) async fn revoke(&mut self, number: u64) -> Result<Vec<LocalNonces>> {
         self.record.check_complete(self.id, number, |_, funding| funding.is_required())?;
-        self.record.revoke_before(number);
+        self.record.revoke_before(number, &[]);
         let required = self.record.fundings.iter().filter(|(_, funding)| funding.is_required());
         let ids = Vec::from_iter(required.map(|(&sequence, _)| self.get_funding_id(sequence)));
         self.announce_nonces(number, &ids, false).await
@@ -349,7 +349,7 @@ impl Channel {
         let is_listed = |sequence| ids.iter().any(|id| id.sequence == sequence);
         self.record.check_retained_fundings(ids)?;
         self.record.check_complete(self.id, number, |sequence, _| is_listed(sequence))?;
-        self.record.revoke_before(number);
+        self.record.revoke_before(number, ids);
         self.record.retain_fundings(ids);
 
         // A live nonce is kept, because some peers retransmit the partial signature that they made for it.

@@ -13,6 +13,18 @@ use crate::{ChannelId, Error, Result, Storage};
 /// The storage's record of its claim. No channel has this ID, since it is no key index.
 pub(crate) const CLAIM_RECORD_ID: ChannelId = ChannelId::MAX;
 
+/// A claim's nonce ID is the `id_prefix`, this tag, and `CLAIM_KEY_BYTES` of a funding key in hex.
+const CLAIM_ID_TAG: &str = "keys-";
+const CLAIM_KEY_BYTES: usize = 15;
+
+/// Returns whether the reservation `nonce_id` claims a range of key indexes. Such a reservation
+/// does not belong to the channel with its key index.
+pub fn is_key_range_claim(nonce_id: &[u8]) -> bool {
+    nonce_id.split_last_chunk::<{ 2 * CLAIM_KEY_BYTES }>().is_some_and(|(start, digits)| {
+        start.ends_with(CLAIM_ID_TAG.as_bytes()) && digits.iter().all(u8::is_ascii_hexdigit)
+    })
+}
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Claim {
@@ -58,7 +70,8 @@ async fn update_claim(
         return Ok(());
     }
     let key = service.derive_funding_key(key_index)?;
-    let nonce_id = format!("{}keys-{}", options.id_prefix, hex::encode(&key.0[1..16]));
+    let digits = hex::encode(&key.0[1..=CLAIM_KEY_BYTES]);
+    let nonce_id = format!("{}{CLAIM_ID_TAG}{digits}", options.id_prefix);
     if claim.is_none() {
         match client.get_nonce(&nonce_id).await.map_err(|error| (error.code(), error)) {
             Ok(_) => {

@@ -39,6 +39,7 @@ mod storage;
 mod upgrade_tests;
 
 pub use error::{Error, Result};
+pub use key_range::is_key_range_claim;
 pub use messages::{
     AcceptedCommitment, ChannelId, FundingId, LocalNonces, NewFunding, NonceSource,
     PartialSignature, PublicNonce, SigningRequest, SigningResult,

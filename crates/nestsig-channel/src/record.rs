@@ -56,6 +56,9 @@ pub(crate) struct Funding {
     /// was sent before it existed. The next commitment shows which.
     #[serde(default, skip_serializing_if = "is_default")]
     is_omitted: bool,
+    /// The latest requests for the next commitment exclude it, although earlier ones may not have.
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_excluded: bool,
     /// The nonces that no request has used.
     pub(crate) nonces: Vec<Nonce>,
     /// The latest request for a commitment of ours, until it has a signature.
@@ -263,7 +266,8 @@ impl Record {
         self.remove_fundings(|_, old| old.is_omitted && old.counterparty_key.is_none());
         ensure_valid!(
             self.fundings.len() < MAX_FUNDING_COUNT,
-            "a channel has at most {MAX_FUNDING_COUNT} funding transactions; see retain_fundings"
+            "a channel has at most {MAX_FUNDING_COUNT} funding transactions. One that \
+             retain_fundings has dropped may count until the next commitment"
         );
         let funding = Funding {
             key_index,
@@ -271,6 +275,7 @@ impl Record {
             counterparty_key: None,
             is_negotiating: self.number.is_some(),
             is_omitted: false,
+            is_excluded: false,
             nonces: Vec::new(),
             attempt: None,
             commitments: Vec::new(),
@@ -357,14 +362,18 @@ impl Record {
     }
 
     /// Deletes all that belongs to the commitments before `number`, which has passed
-    /// [`Self::check_complete`].
-    pub(crate) fn revoke_before(&mut self, number: u64) {
+    /// [`Self::check_complete`], and the fundings that `number` excludes, except `retained_ids`.
+    pub(crate) fn revoke_before(&mut self, number: u64, retained_ids: &[FundingId]) {
         if self.number.replace(number) == Some(number) {
             return;
         }
-        self.remove_fundings(|_, funding| !funding.has_commitment(number));
+        let is_retained = |sequence| retained_ids.iter().any(|id| id.sequence == sequence);
+        self.remove_fundings(|sequence, funding| {
+            !funding.has_commitment(number) || (funding.is_excluded && !is_retained(sequence))
+        });
         for funding in self.fundings.values_mut() {
-            (funding.is_negotiating, funding.is_omitted) = (false, false);
+            (funding.is_negotiating, funding.is_omitted, funding.is_excluded) =
+                (false, false, false);
             let revoked = funding.commitments.extract_if(.., |old| old.number < number);
             self.garbage.extend(revoked.filter_map(|old| old.session_id).map(Garbage::Commitment));
             self.garbage.extend(funding.take_attempt());
@@ -439,6 +448,12 @@ impl Record {
             }
             funding.plan_nonce(Purpose::Commitment(number + 1), &generate_id);
             self.garbage.extend(garbage);
+        }
+        if Some(number) != self.number {
+            for (&sequence, funding) in &mut self.fundings {
+                funding.is_excluded =
+                    requests.iter().all(|request| request.funding.sequence != sequence);
+            }
         }
         Ok(sessions)
     }

@@ -22,14 +22,14 @@ from support.tcp_proxy import TcpProxy, parse_port
 class ChannelService:
     """`nestsig channel-service` for tree `t`, and the gRPC connection of its node."""
 
-    def __init__(self, cluster, *options):
+    def __init__(self, cluster, *options, binary=BINARY):
         self.cluster = cluster
         self.tls_directory = create_identity(cluster, "service")
         self.node_directory = create_identity(cluster, "lightning")
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.address = f"127.0.0.1:{listener.getsockname()[1]}"
         self.log_path = self.tls_directory / "process.log"
-        self.command = [BINARY, "channel-service", "--cluster", cluster.cluster_file, "--tree", "t"]
+        self.command = [binary, "channel-service", "--cluster", cluster.cluster_file, "--tree", "t"]
         self.command += ["--database", Path(cluster.directory.name) / "node.db"]
         self.command += ["--listen", self.address, "--tls-dir", self.tls_directory]
         self.command += ["--node", "lightning", *map(str, options)]

@@ -96,12 +96,18 @@ impl Funding {
         let is_signed_for = |(_, value): &(usize, PublicNonce)| {
             VerifiedPart::verify(self.key, counterparty_key, *value, request).is_some()
         };
+        let has_announced = candidates.iter().any(|(index, _)| !self.nonces[*index].is_replaced);
         // An ordinary commitment displaces nothing, so the coordinator's verification is enough.
         let is_ordinary = purpose != Purpose::Spend && self.attempt.is_none();
-        let (index, value) = match candidates[..] {
-            [] => return Err(report_missing_nonce(request.funding, purpose)),
-            [only] if is_ordinary || !is_signed => only,
-            _ => candidates.into_iter().find(is_signed_for).ok_or(Error::InvalidSignature)?,
+        let selected = match candidates[..] {
+            [only] if has_announced && (is_ordinary || !is_signed) => Some(only),
+            _ => candidates.into_iter().find(is_signed_for),
+        };
+        let (index, value) = match selected {
+            Some(candidate) => candidate,
+            None if has_announced => return Err(Error::InvalidSignature),
+            // The signature may be valid for the announced nonce, which is no longer stored.
+            None => return Err(report_missing_nonce(request.funding, purpose)),
         };
         Ok((self.nonces.remove(index), value))
     }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use nestsig_channel::is_key_range_claim;
 use nestsig_coordinator::EXPIRED_VALUE;
 use nestsig_records::records::{
     Consumption, ConsumptionRecord, ReservationRecord, StoredRecord, decode_record,
@@ -89,12 +90,15 @@ impl<'a> ChannelList<'a> {
         }
         let (record, ending) =
             (decode_record::<ReservationRecord>(value)?, self.endings.remove(&key));
-        if *record.tree == *self.tree && !record.is_unreserved() {
+        if *record.tree != *self.tree || record.is_unreserved() {
+            return Ok(());
+        }
+        self.has_tree = true;
+        if !is_key_range_claim(&key) {
             let channel = self.channels.entry(record.channel).or_default();
             let may_be_live = ending.is_none_or(|ending| ending.kind == EndingKind::Session);
             channel.has_reservation |= may_be_live && !record.is_finished();
             channel.last_ending = channel.last_ending.max(ending);
-            self.has_tree = true;
         }
         Ok(())
     }
