@@ -69,7 +69,8 @@ impl Balance {
             floor_sat: balance_sat,
             credit_sat: 0,
             lowest_sat: balance_sat,
-            cost_sat: first.cost_sat,
+            // The first commitment counts nothing, so it must not set a cost that it cannot pay.
+            cost_sat: first.cost_sat.min(balance_sat),
         }
     }
 
@@ -91,7 +92,7 @@ impl Balance {
             payment_sat.saturating_sub(std::mem::take(&mut self.credit_sat))
         };
         self.lowest_sat = self.lowest_sat.min(next.current_sat);
-        payment_sat + self.raise_cost(next.cost_sat)
+        payment_sat + self.raise_cost(allocation.cost_sat)
     }
 
     /// Returns how far `cost_sat` exceeds every earlier cost.
