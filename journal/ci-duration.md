@@ -24,3 +24,19 @@
 The builds saturate all cores, so more concurrency cannot shorten them. The constant-time check's four builds are the next target.
 
 Not done: moving scenarios into the simulator, and replacing sleeps with waits for state.
+
+## On 8 cores
+
+CI now has 8 cores, and 160 more scenarios. These CPU times were measured while other builds kept all cores busy.
+
+| Work | CPU seconds |
+|---|---|
+| RocksDB | 3,000 |
+| The test build, and the Python extension | 3,200 and 750 |
+| 21bc6881 | 2,300 |
+| 778 scenarios without load, which wait for most of their 9,900 s | 2,550 |
+
+In sequence, the stages added up to about 90 minutes, which is the limit. So the builds of the scenarios now run beside the Rust tests, and the linters and the constant-time check beside the scenarios without load,
+all under `SCHED_IDLE`. The scenarios under load still have the machine to themselves. Five of the others share four cores, instead of three: twelve at once, beside several builds, had failed only one of 778.
+
+The constant-time check reads the scenarios' `nestsig`, which has `fault-injection`, instead of building another. It still builds `nestsig-signer` as it is installed.

@@ -70,6 +70,7 @@ Keys, certificates, reloads, freezes, audit logs and the runbook.
 - [An invalid `parents` dropped valid enrollments](invalid-parents-drop-enrollments.md)
 - [An invalid TLS file did not stop the rest of a reload](invalid-tls-file-applies-whole-reload.md)
 - [An invented commitment fee hides a splice-out](invented-fee-hides-splice-out.md)
+- [An invented commitment fee hides a splice into the node's own channel](invented-fee-hides-splice-to-own-channel.md)
 - [Revoking a node's own key lifts the revocations that it had signed](key-rotation-lifts-revocation.md)
 - [A killed `certificate install` leaves a copy of both keys](killed-install-leaves-key-copy.md)
 - [An intermediate CA in PostgreSQL's CA file was a trust anchor](known-14-intermediate-ca-is-trust-anchor.md)

@@ -12,6 +12,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 
 ## Index
 
+- [Aborted splices block the next one](aborted-splices-block-next-splice.md)
 - [An erasure that answered `not_found` erased a later signature](answered-erasure-erases-later-session.md)
 - [The approver rejected a joint wallet's descriptor](approver-rejects-joint-descriptor.md)
 - [The example approver's sighash types depended on the input count](approver-sighash-all-depends-on-input-count.md)
@@ -28,6 +29,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [A damaged channel record returns an invalid signature, or blocks every channel](damaged-channel-record.md)
 - [A delayed call deleted the signature of a later splice](delayed-call-deletes-splice.md)
 - [A delayed erasure erases a later session](delayed-erasure-erases-later-session.md)
+- [A delayed call hides the loss of a splice's nonce](delayed-spend-nonce-hides-lost-splice-nonce.md)
 - [The manual's examples conflicted with each other](documented-examples-conflict.md)
 - [Retention or a restore stranded a signed splice](expired-record-strands-signed-splice.md)
 - [`tree export` printed descriptors that could not be spent as documented](export-accepts-own-key-of-other-channel.md)
@@ -37,6 +39,7 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [A fork during a process's first connection left the child's clients hanging](fork-interrupts-first-client.md)
 - [A hangup of `bench` leaks reservations](hangup-of-bench-leaks-reservations.md)
 - [An interrupted `bench` kept its reservations](interrupted-bench-leaks-reservations.md)
+- [The claim of a key range hides an open channel](key-range-claim-hides-first-channel.md)
 - [Approvers with links to one state file exceeded the limit](linked-state-file-exceeds-limit.md)
 - [A peer's malformed nonce is reported as the node's mistake](malformed-peer-nonce-does-not-fail-channel.md)
 - [A missing channel database repeated funding keys](missing-database-reuses-funding-key.md)
@@ -68,10 +71,12 @@ The Rust and Python clients, the commands, PSBTs and the example approver.
 - [`store channels` kept a removed channel](removed-channel-stays-listed.md)
 - [A consumed reservation was unreadable after its tree's removal](removed-tree-hides-consumed-reservation.md)
 - [A repeat accepts a wrong counterparty partial signature](repeat-accepts-invalid-counterparty-part.md)
+- [A repeat after a lost nonce calls a valid signature invalid](repeat-after-lost-nonce-blames-peer.md)
 - [The example approver's limit did not hold](repeated-approval-leaves-limit-window.md)
 - [A caller's repeats all went to the coordinator that was cut off](repeats-stay-on-isolated-coordinator.md)
 - [A restore blocked spliced channels, and revived revoked commitments](restore-revives-revoked-commitments.md)
 - [A reused tree name made a pinned client discard true replies](reused-tree-name-blocks-pinned-release.md)
+- [A revocation makes a dropped fee bump required again](revoke-restores-dropped-fee-bump.md)
 - [The manual's order of a splice had no safe abort](splice-order-has-no-safe-abort.md)
 - [A copy of a SQLite file opened as an older state](sqlite-copy-opens-as-older-state.md)
 - [A stale channel database opened with revoked commitments](stale-channel-database-opens.md)
