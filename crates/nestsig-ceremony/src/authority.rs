@@ -16,8 +16,8 @@ use crate::file_names::CA_CERTIFICATE;
 use crate::tls_key::TlsKey;
 
 const CA_KEY: &str = "ca.key";
-/// Has the file `NAME/PIN.crt` for each key that `ca issue` has certified.
-const ISSUED_DIRECTORY: &str = "issued";
+/// The CA has the file `issued.NAME.PIN.crt` for each key that `ca issue` has certified.
+const ISSUED_PREFIX: &str = "issued";
 const CA_VALIDITY_DAYS: u16 = 3650;
 const MIN_DEFAULT_VALIDITY_DAYS: NonZeroU16 = NonZeroU16::new(365).unwrap();
 const MAX_EXTRA_VALIDITY_DAYS: u32 = 30;
@@ -64,25 +64,19 @@ impl CertificateAuthority {
 
     /// Keeps `certificate_pem` in the CA's `directory`, so that the ceremony can revoke every key of `name`.
     pub fn record_certificate(directory: &Path, name: &Name, certificate_pem: &str) -> Result<()> {
-        let name_directory = directory.join(ISSUED_DIRECTORY).join(name.as_str());
-        std::fs::create_dir_all(&name_directory)
-            .with_context(|| name_directory.display().to_string())?;
-        let path =
-            name_directory.join(format!("{}.crt", compute_certificate_pin(certificate_pem)?));
+        let pin = compute_certificate_pin(certificate_pem)?;
+        let path = directory.join(format!("{ISSUED_PREFIX}.{name}.{pin}.crt"));
         Ok(files::replace_public_file(&path, certificate_pem)?)
     }
 
     /// Returns the keys that the CA in `directory` has recorded for `name`.
     pub(crate) fn list_recorded_pins(directory: &Path, name: &str) -> Result<Vec<HexBytes<32>>> {
-        let (name_directory, mut pins) = (directory.join(ISSUED_DIRECTORY).join(name), Vec::new());
-        if name_directory.try_exists()? {
-            for entry in
-                name_directory.read_dir().with_context(|| name_directory.display().to_string())?
-            {
-                let path = entry?.path();
-                if path.extension().is_some_and(|extension| extension == "crt") {
-                    pins.push(HexBytes(nestsig_tls::read_identity(&path)?.pin));
-                }
+        let (prefix, mut pins) = (format!("{ISSUED_PREFIX}.{name}."), Vec::new());
+        for entry in directory.read_dir().with_context(|| directory.display().to_string())? {
+            let entry = entry?;
+            let file_name = entry.file_name().to_string_lossy().into_owned();
+            if file_name.starts_with(&prefix) && file_name.ends_with(".crt") {
+                pins.push(HexBytes(nestsig_tls::read_identity(&entry.path())?.pin));
             }
         }
         Ok(pins)

@@ -7,7 +7,7 @@ Once the name is reused, the former owner signs again.
 
 **Cause** `inherit_revocations` in `guided/exchange.rs` revokes the certificate of the previous bundle, which no rotation updates. The same holds for a dropped service, signer or group, and for `replaced-*.crt`.
 
-**Fix** `ca issue` keeps each certificate in the CA's `issued/NAME`, and the bundle revokes all of a dropped name's keys there. The output and the
+**Fix** `ca issue` keeps each certificate in the CA's directory, as `issued.NAME.PIN.crt`, and the bundle revokes all of a dropped name's keys there. The output and the
 manual say which keys that covers.
 
 **Rejected** Reading the key from the dropped directory, since its owner need not cooperate.

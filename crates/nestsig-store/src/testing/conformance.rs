@@ -13,7 +13,7 @@ use super::chain_conformance::{
 use super::{RecordWrites, generate_entry};
 use crate::{
     Consistency, Entry, HORIZON_KEY, Horizon, MAX_ATOMIC_BYTES, MAX_ATOMIC_ENTRIES,
-    MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_STATUS_BYTES, MAX_VALUE_BYTES, RecordStore,
+    MAX_BATCH_ENTRIES, MAX_KEY_BYTES, MAX_STATUS_BYTES, MAX_VALUE_BYTES, Read, RecordStore,
     SCAN_PAGE_KEYS, StoreError,
 };
 
@@ -188,7 +188,7 @@ async fn check_scan(store: &dyn RecordStore) {
     assert_eq!(store.scan_keys(keys[1].clone()).await.unwrap(), keys[1..=SCAN_PAGE_KEYS]);
 }
 
-/// No read finds a part of the largest atomic insertion.
+/// No snapshot has a part of the largest atomic insertion.
 async fn check_atomic_insertion(store: &dyn RecordStore) {
     let create_entry = |index| {
         let key = Bytes::from(format!("whole-{index:04}"));
@@ -200,7 +200,8 @@ async fn check_atomic_insertion(store: &dyn RecordStore) {
     let keys = Vec::from_iter([0, MAX_ATOMIC_ENTRIES - 1].map(|index| entries[index].key.clone()));
     let read_until_found = async {
         loop {
-            match &store.get(keys.clone(), Consistency::Linearizable).await.unwrap()[..] {
+            let read = Read { keys: keys.clone(), ..Read::default() };
+            match &store.read_snapshot(read).await.unwrap().values[..] {
                 [None, None] => tokio::task::yield_now().await,
                 values => {
                     return assert!(values.iter().all(Option::is_some), "a partial insertion");

@@ -148,7 +148,7 @@ fn repeated_enrollment_keeps_the_owners_settings_and_names_other_changes() {
         grep $(cat other.hex) b/enrollments.jsonl
         $enroll new.toml --dir a --allow-counterparty=false
         grep \"$(cat auditor.hex).*allow_counterparty.:false\" a/enrollments.jsonl
-        sed -i s/7101/7201/ b/descriptor.toml
+        sed -i s/:7101/:7201/ b/descriptor.toml
         nestsig tree create --dir top --name t --child a/descriptor.toml --child b/descriptor.toml --output t.toml 2>&1 \\
             | grep 'warning: .*127.0.0.1:7101'";
     prepare_workspace().run_script(".", script).unwrap();

@@ -47,6 +47,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let certificate = CertificateAuthority::open(&directory)?
                 .issue_certificate(&files::read_text(&request)?, &name, &hosts, validity_days)
                 .with_context(|| request.display().to_string())?;
+            files::create_public_file(&output, &certificate)?;
             // The CA may be on a read-only medium.
             if let Err(error) =
                 CertificateAuthority::record_certificate(&directory, &name, &certificate)
@@ -55,7 +56,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
                     "warning: the ceremony will not revoke this key when it drops `{name}`: {error:#}"
                 );
             }
-            Ok(files::create_public_file(&output, certificate)?)
+            Ok(())
         }
     }
 }
