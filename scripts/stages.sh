@@ -80,6 +80,6 @@ build_scenario_programs() {
 
 # Starts the builds of the programs that the scenarios run. No other build replaces them.
 start_scenario_builds() {
-  start_idle_stage scenario-build build_scenario_programs
-  start_idle_stage release-build build_release
+  start_stage scenario-build build_scenario_programs
+  start_stage release-build build_release
 }

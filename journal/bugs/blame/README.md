@@ -40,6 +40,7 @@ Culprits, admission, retries and overload.
 - [One coordinator's pool held a whole quota](known-32-idle-pool-delays-peer.md)
 - [The last retry of a check replaces a culprit's path](last-check-retry-truncates-path.md)
 - [A session whose leaf returned too late named nobody](late-call-names-no-culprit.md)
+- [A late trace shortened a session's slowest path](late-trace-shortens-slowest-path.md)
 - [A link without a hello stayed open](link-without-hello-is-not-dialed-again.md)
 - [A deployment in another schema counted as a peer](other-schema-prevents-blame.md)
 - [Under overload, admitted attempts expired at a leaf with large batches](overload-expires-admitted-attempts.md)

@@ -20,6 +20,10 @@ pub(crate) struct Wait {
     pub(crate) duration: Duration,
 }
 
+fn is_below(path: &str, ancestor: &str) -> bool {
+    path.strip_prefix(ancestor).is_some_and(|rest| rest.starts_with('/'))
+}
+
 #[derive(Default)]
 pub(crate) struct Timeline {
     /// When the first attempt was sent, and its request ID.
@@ -48,8 +52,11 @@ impl Timeline {
         }
     }
 
+    /// A trace whose report was late ends at an ancestor, and must not replace the path below that.
     pub(crate) fn record_trace(&mut self, path: Arc<str>) {
-        self.traced_path = Some(path);
+        if !self.traced_path.as_ref().is_some_and(|known| is_below(known, &path)) {
+            self.traced_path = Some(path);
+        }
     }
 
     /// Returns the start and the request ID of the first attempt, if there are others.
@@ -86,7 +93,7 @@ impl Timeline {
             None => Wait { path: Arc::default(), duration: Duration::ZERO },
         });
         for lower_path in [self.traced_path.take(), culprit_path].into_iter().flatten() {
-            if lower_path.strip_prefix(&*path).is_some_and(|rest| rest.starts_with('/')) {
+            if is_below(&lower_path, &path) {
                 path = lower_path;
             }
         }
@@ -103,6 +110,21 @@ impl Timeline {
             unix_time_ms: (origin.unix_time + duration).as_millis() as u64,
             channel: call.selector.channel,
             batch_tag: 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trace_that_ends_at_an_ancestor_keeps_the_longer_path() {
+        let mut timeline = Timeline::default();
+        for (path, expected) in [("a/b", "a/b"), ("a/b/c", "a/b/c"), ("a", "a/b/c"), ("a/d", "a/d")]
+        {
+            timeline.record_trace(path.into());
+            assert_eq!(timeline.traced_path.as_deref(), Some(expected));
         }
     }
 }

@@ -11,6 +11,7 @@ use nestsig_store::{Entry, RecordStore};
 use nestsig_store_rocksdb::RocksStore;
 
 use super::cluster::Cluster;
+use crate::retention::check_expiry_allowed;
 use crate::storage::disk::Disk;
 use crate::{detach_store, initialize_store, is_replicated_store};
 
@@ -19,6 +20,10 @@ async fn leader_and_follower_pass_the_conformance_suite() {
     for member_id in [0, 1] {
         // The suite expects the member to stay ready, also on a loaded machine.
         let cluster = Cluster::create_with_leader(Duration::from_secs(8)).await;
+        // The other members have joined through snapshots, which suspend expiry.
+        let leader = cluster.get_replica(0).unwrap();
+        wait_until("expiry is allowed", async || check_expiry_allowed(&leader).is_ok()).await;
+        drop(leader);
         run_conformance_suite(cluster.get_store(member_id)).await;
         cluster.crash_all().await;
     }
