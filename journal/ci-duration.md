@@ -40,3 +40,11 @@ In sequence, the stages added up to about 90 minutes, which is the limit. So the
 Building beside the Rust tests was tried too. It would save only about 4 minutes, and two timing races failed in that run. The scenarios under load still have the machine to themselves. Five of the others share four cores, instead of three: twelve at once, beside several builds, had failed only one of 778.
 
 The constant-time check reads the scenarios' `nestsig`, which has `fault-injection`, instead of building another. It still builds `nestsig-signer` as it is installed.
+
+| Stage, with warm builds | Seconds |
+|---|---|
+| 1,704 Rust tests, beside a release build | 777 |
+| 60 scenarios under load | 931 |
+
+**One scenario left CI.** `dead_replica_blocks_reservations_of_sibling` left 5 of 300 sessions unsigned beside another scenario under load. On the busy machine it left 52, and a development build of ceed05a4 left 60.
+It passed 10 of 10 times on a machine with 32 cores, where it still runs with unchanged limits. The late sessions begin when the first stale ones expire, so its bug's cause may remain on a starved coordinator.

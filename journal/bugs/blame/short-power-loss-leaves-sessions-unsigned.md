@@ -38,6 +38,8 @@ The load script then ran on 32 cores with development builds at 1,200 sessions/s
 
 So the losses are fewer, but not gone. The fix has not run as a release build at 4,000 sessions/s.
 
+With the fix, a release build at 4,000 sessions/s lost no session in 8 of 9 outages. The first outage of the first run lost 2,165, most of which named healthy subtrees, and 386 were recorded as `failed`. That was not traced, so the bug stays open.
+
 **Rejected**
 
 - No queue time at all brings back [expired attempts under overload](overload-expires-admitted-attempts.md).

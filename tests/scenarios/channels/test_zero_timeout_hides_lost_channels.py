@@ -15,7 +15,7 @@ from support.concurrency import wait_until
 from support.processes import restart_and_wait
 from support.python_client import create_client
 
-NODE_COUNT, POLL_COUNT = 20, 3
+SIGNER_COUNT, POLL_COUNT = 20, 3
 
 
 def test_zero_timeout_hides_lost_channels():
@@ -31,11 +31,11 @@ def test_zero_timeout_hides_lost_channels():
                 tree="t",
                 key_indexes=range(index, index + 1),
             )
-            for index in range(NODE_COUNT)
+            for index in range(SIGNER_COUNT)
         ]
         for node in nodes:
             open_channel(node)
-        client.reserve_nonce("n1", tree="t", channel=NODE_COUNT)
+        client.reserve_nonce("n1", tree="t", channel=SIGNER_COUNT)
         restart_and_wait(cluster, cluster.find_processes("signer", "a")[0])
         require(wait_until(lambda: client.get_nonce("n1").state == "lost", 10), "n1 is not lost")
         time.sleep(3)
@@ -49,5 +49,5 @@ def test_zero_timeout_hides_lost_channels():
         )
     check_promise(
         not nodes,
-        f"{len(nodes)} of {NODE_COUNT} nodes did not return a known loss in {POLL_COUNT} polls",
+        f"{len(nodes)} of {SIGNER_COUNT} nodes did not return a known loss in {POLL_COUNT} polls",
     )

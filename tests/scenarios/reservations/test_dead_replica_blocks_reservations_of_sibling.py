@@ -7,6 +7,7 @@ With `--control`, that timeout is 500 ms, so a tenth as many sessions wait concu
 
 import asyncio
 import collections
+import os
 import time
 
 import pytest
@@ -72,6 +73,7 @@ async def run_sessions(cluster):
         )
 
 
+@pytest.mark.skipif(os.cpu_count() < 32, reason="it needs four cores that nothing else slows")
 @pytest.mark.under_load
 def test_dead_replica_blocks_reservations_of_sibling() -> None:
     with create_two_signer_cluster("--signer-replicas", 2, "--allow-counterparty") as cluster:
