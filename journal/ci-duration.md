@@ -39,7 +39,7 @@ CI now has 8 cores, and 160 more scenarios. These CPU times were measured while 
 In sequence, the stages added up to about 90 minutes, which is the limit. So the linters and the constant-time check now run beside the scenarios without load, under `SCHED_IDLE`.
 Building beside the Rust tests was tried too. It would save only about 4 minutes, and two timing races failed in that run. The scenarios under load still have the machine to themselves. Five of the others share four cores, instead of three: twelve at once, beside several builds, had failed only one of 778.
 
-The constant-time check reads the scenarios' `nestsig`, which has `fault-injection`, instead of building another. It still builds `nestsig-signer` as it is installed.
+The constant-time check reads the scenarios' `nestsig`, which has `fault-injection`, instead of building another. It still builds `nestsig-signer` as it is installed. Its two builds with other compiler settings compile every dependency again, so they run only with 32 cores or with `NESTSIG_MIN_VARIANT_CORES=1`.
 
 | Stage, with warm builds | Seconds |
 |---|---|

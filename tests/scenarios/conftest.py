@@ -19,6 +19,8 @@ CORES_PER_SCENARIO = 4
 # A scenario without load uses a quarter of one core, on average.
 IDLE_SCENARIOS_PER_CORE_SET = 5
 TIMEOUT_S = 300
+# Some bugs depend on timing, so a known issue counts as fixed only if this many runs pass.
+KNOWN_ISSUE_RUN_COUNT = 5
 # The shell stays the namespace's first process, which reaps orphans.
 NAMESPACE_COMMAND = [
     *("unshare", "--pid", "--net", "--mount-proc", "--kill-child"),
@@ -48,6 +50,13 @@ def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
 
 
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool:
+    is_open = pyfuncitem.get_closest_marker("xfail") and not pyfuncitem.config.getoption("control")
+    for _ in range(KNOWN_ISSUE_RUN_COUNT if is_open else 1):
+        run_in_namespaces(pyfuncitem)
+    return True
+
+
+def run_in_namespaces(pyfuncitem: pytest.Function) -> None:
     parameters = pyfuncitem.callspec.params if hasattr(pyfuncitem, "callspec") else {}
     arguments = [pyfuncitem.path, pyfuncitem.originalname, json.dumps(parameters)]
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
@@ -68,4 +77,3 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool:
         raise PromiseViolationError(result.stderr)
     if result.returncode:
         pytest.fail(f"exit status {result.returncode}\n{result.stderr}", pytrace=False)
-    return True
