@@ -10,4 +10,4 @@ The splice's rule allows only one registered output, but the node registers the 
 
 **Fix** The wallet's rule also allows only one funding output if an input is a registered channel.
 
-**Test** `test_splice_out_offsets_funding_limit`
+**Test** `test_splice_out_offsets_funding_limit`. Its set-up had expected a refusal to name a limit, and now also accepts this rule's.

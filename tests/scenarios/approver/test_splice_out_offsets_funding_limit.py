@@ -55,7 +55,8 @@ def test_splice_out_offsets_funding_limit():
             own.set_parameters(AMOUNT_SAT, transaction.compute_txid(), remote=create_party(3_000))
             own.exchange_commitments(0, AMOUNT_SAT - 4_000)
             signed_maps, error = sign_psbt(cluster, transaction.build_psbt_maps())
-            require(signed_maps or "limit_sat" in approver.read_last_reason(), error)
+            reason = approver.read_last_reason() or ""
+        require(signed_maps or "limit_sat" in reason or "1 registered output" in reason, error)
         check_promise(
             not signed_maps,
             f"both inputs of a transaction are signed that pays {AMOUNT_SAT} sat into the node's "
