@@ -48,3 +48,5 @@ The constant-time check reads the scenarios' `nestsig`, which has `fault-injecti
 
 **One scenario left CI.** `dead_replica_blocks_reservations_of_sibling` left 5 of 300 sessions unsigned beside another scenario under load. On the busy machine it left 52, and a development build of ceed05a4 left 60.
 It passed 10 of 10 times on a machine with 32 cores, where it still runs with unchanged limits. The late sessions begin when the first stale ones expire, so its bug's cause may remain on a starved coordinator.
+
+The 798 scenarios without load took 804 s beside the static checks. No cold run was timed; the stages add up to an estimated 80 minutes.
